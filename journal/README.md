@@ -54,6 +54,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [linguist](linguist.md) | How files are classified |
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 | **A search across the cluster** | |
+| [missing-or-late](missing-or-late.md) | When a shard that hasn't answered is called missing, and when the gateway has run out of time |
 | [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed |
 | [fan-out](fan-out.md) | How hedges and relays began |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |

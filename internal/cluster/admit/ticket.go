@@ -93,7 +93,7 @@ func (t *Ticket) Behind() bool { return t.step.kind.isHeavy() }
 func (t *Ticket) MayWait() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return t.step.Background || t.step.kind == behind && t.q.behindWaits.isUsual(time.Now())
+	return (t.step.Background || t.step.kind == behind) && t.q.behindWaits.isUsual(time.Now())
 }
 
 // take begins a step. The caller holds the lock.

@@ -13,7 +13,9 @@ import (
 // Count implements Shards.
 func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
 	views := newViews(req.View)
-	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
+	p := s.plan(req.View)
+	p.work, p.patient = milliseconds(req.BudgetMs), true // A count that lacks a shard is of little use.
+	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
 		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
 			return peer.client.Count(ctx, &wire.CountRequest{
 				View: view, Shards: shards, By: req.By, Rate: req.Rate,

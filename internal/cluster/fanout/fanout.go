@@ -2,7 +2,7 @@
 // answers. A gateway asks each process itself, so there is one hop, and one level of hedging.
 //
 // It never fails for want of a shard. An answer lists the shards that
-// were heard from, and the caller counts the rest as missing.
+// were heard from, and a Verdict says which of the rest were only late. The others are missing.
 package fanout
 
 import (
@@ -31,7 +31,28 @@ type Spread struct {
 	// Hedge is the delay before a call is hedged, if its request has too few other calls to compare it with.
 	Hedge time.Duration
 
-	departures departures
+	// mapped is closed once Route knows the cluster's map, and mapOverdue once requests no longer wait for
+	// that. Both are nil if Route needs no map.
+	mapped, mapOverdue chan struct{}
+	departures         departures
+}
+
+// awaitMap reports whether Route can be used.
+func (s *Spread) awaitMap(ctx context.Context) bool {
+	if s.mapped == nil {
+		return true
+	}
+	select {
+	case <-s.mapped:
+	case <-s.mapOverdue:
+	case <-ctx.Done():
+	}
+	select {
+	case <-s.mapped:
+		return true
+	default:
+		return false
+	}
 }
 
 // WayBack is how long before a call's deadline a shard process stops working, so that its answer arrives in time.
@@ -39,6 +60,11 @@ const WayBack = 100 * time.Millisecond
 
 // slowHedge is for work that is expected to take long, and that nobody sits waiting for.
 const slowHedge = time.Second
+
+// digestWork is longer than a sound process takes for a digest, which has no budget.
+const digestWork = time.Minute
+
+func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 // shareOf returns how many of an answer's bytes go to part out of all its shards or files. A few usual files always fit.
 func shareOf(bytes uint32, part, all int) uint32 {
@@ -103,7 +129,7 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.Look
 
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) *wire.DigestResponse {
-	p := plan{rotation: req.Epoch, hedge: slowHedge}
+	p := plan{rotation: req.Epoch, hedge: slowHedge, work: digestWork}
 	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
 		return peer.client.Digest(ctx, &wire.DigestRequest{
 			History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last,

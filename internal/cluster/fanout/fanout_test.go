@@ -60,8 +60,8 @@ func (f *fake) Lookup(ctx context.Context, _ *wire.LookupRequest, _ ...grpc.Call
 func bubble(t *testing.T, test func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
 		started = time.Now().Add(-time.Minute)
+		defer time.Sleep(pingTimeout)
 		test(t)
-		time.Sleep(pingTimeout)
 	})
 }
 
@@ -114,11 +114,12 @@ func TestFailover(t *testing.T) {
 		want  outcome
 		calls []int32
 	}{
-		"a healthy peer is the only one asked":             {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
-		"a failure moves on at once":                       {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"a twin makes up for one shard":                    {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"both lack a shard":                                {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1}},
-		"a third makes up for both":                        {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1, 1}},
+		"a healthy peer is the only one asked":           {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
+		"a failure moves on at once":                     {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
+		"a twin makes up for one shard":                  {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
+		"both lack a shard":                              {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1}},
+		"a third makes up for both":                      {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1, 1}},
+		"a hedge lacks the shards, and a third has them": {[]*fake{{takes: paused}, {lacks: all}, {}}, outcome{all, delay}, []int32{1, 1, 1}},
 		"all fail":                                         {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
 		"a silent peer is hedged":                          {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
 		"a hedged peer may still win":                      {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
@@ -126,7 +127,6 @@ func TestFailover(t *testing.T) {
 		"a slow peer that answers pings is awaited":        {[]*fake{{takes: time.Second}, {takes: paused}}, outcome{all, time.Second}, []int32{1, 1}},
 		"all are busy until the deadline":                  {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1600 * time.Millisecond}, []int32{1, 1}},
 		"a peer stalls, pings and all, for under a second": {[]*fake{{takes: 900 * time.Millisecond, stalled: true}}, outcome{all, 900 * time.Millisecond}, []int32{1}},
-		"all ignore pings for a second":                    {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 2*delay + time.Second + delay/2}, []int32{1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble(t, func(t *testing.T) {
@@ -138,6 +138,19 @@ func TestFailover(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPeersThatIgnorePingsForASecondAreGivenUp(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		first, twin := &fake{takes: paused}, &fake{takes: paused}
+		spread, _ := over(first, twin)
+		got := search(t, spread)
+		require.Empty(t, got.answered)
+		// The ping's last tick falls on a review, and either may come first.
+		const silentForASecond = 2*delay + time.Second
+		require.Contains(t, []time.Duration{silentForASecond, silentForASecond + delay/2}, got.took)
+		require.Equal(t, []int32{1, 1}, []int32{first.calls.Load(), twin.calls.Load()})
+	})
 }
 
 func TestPeerThatIsDownIsAskedLastAndBriefly(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 
 const (
 	pingTimeout = 5 * time.Second
+	// muteTick is the step in which a peer's silence is counted.
+	muteTick = 50 * time.Millisecond
 	// suspicion is how long a peer that failed is asked last.
 	suspicion = time.Second
 	// A peer's latency is a moving average over about latencyWindow brief calls.
@@ -33,9 +35,12 @@ type Peer struct {
 	// Down says that the catalog hasn't heard from it. It is still asked, last.
 	Down atomic.Bool
 	// These are readings of clock. heard is when it last answered, and until suspectUntil it is asked last.
-	// muteSince is when it was sent a ping that it hasn't answered, or zero.
-	heard, suspectUntil, muteSince atomic.Int64
-	pinging                        atomic.Bool
+	heard, suspectUntil atomic.Int64
+	// served counts its answers, other than to pings.
+	served atomic.Int64
+	// mute says that it was sent a ping that it hasn't answered, and muteTicks for how long.
+	mute, pinging atomic.Bool
+	muteTicks     atomic.Int64
 	// latency is how long its brief calls have lately taken, or zero before the first.
 	latency atomic.Int64
 	// hedges bounds the calls that it gets because its twin is late.
@@ -72,7 +77,8 @@ func (p *Peer) noteFailure(err error) {
 
 func (p *Peer) hear() {
 	p.heard.Store(int64(clock()))
-	p.muteSince.Store(0)
+	p.mute.Store(false)
+	p.muteTicks.Store(0)
 }
 
 // noteLatency adds a brief call's time to the average. Of two that race, one may be lost, which does no harm.
@@ -89,34 +95,50 @@ func (p *Peer) ping() {
 	if p.pinging.Swap(true) {
 		return
 	}
-	p.muteSince.CompareAndSwap(0, int64(clock()))
+	p.mute.Store(true)
 	go func() {
 		defer p.pinging.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
-		defer cancel()
-		// A failure counts as an answer, since calls then fail fast too. So does a timeout, or the peer would never be
-		// asked first again, unless the map says that it is down. The map then also says when it is back.
-		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
-		if ctx.Err() == nil || !p.Down.Load() {
+		// A failure counts as an answer, or the peer would never be asked first again, unless
+		// the map says that it is down. The map then also says when it is back.
+		if p.awaitPing() == nil || !p.Down.Load() {
 			p.hear()
 		}
 	}()
 }
 
-// muteFor returns how long the peer has ignored a ping.
-func (p *Peer) muteFor(now time.Duration) time.Duration {
-	if since := time.Duration(p.muteSince.Load()); since != 0 {
-		return now - since
+// awaitPing sends a ping, and counts the peer's silence until it ends. A ticker drops the ticks
+// that nobody takes, so a time in which this gateway was paused or starved isn't counted.
+func (p *Peer) awaitPing() error {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	ended := make(chan error)
+	go func() {
+		_, err := p.client.Lookup(ctx, &wire.LookupRequest{})
+		ended <- err
+	}()
+	ticker := time.NewTicker(muteTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-ticker.C:
+			if p.mute.Load() {
+				p.muteTicks.Add(1)
+			}
+		}
 	}
-	return 0
 }
+
+// muteFor returns how long the peer has ignored a ping, while this gateway was there to hear it.
+func (p *Peer) muteFor() time.Duration { return time.Duration(p.muteTicks.Load()) * muteTick }
 
 // doubt ranks peers: the least is asked first.
 func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
 		return 2
-	case int64(now) < p.suspectUntil.Load(), p.muteSince.Load() != 0:
+	case int64(now) < p.suspectUntil.Load(), p.mute.Load():
 		return 1
 	}
 	return 0

@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,33 +14,27 @@ const (
 	// nodeHedge is several times as long as a healthy call.
 	nodeHedge = 20 * time.Millisecond
 	// firstMapWait is how long after a gateway starts its requests wait for the map, which usually takes milliseconds.
-	firstMapWait = 500 * time.Millisecond
+	firstMapWait = 2 * time.Second
 )
 
-// Router is a Spread over the processes of a map. If it has none after firstMapWait, it answers for no shard until it gets one.
+// Router is a Spread over the processes of a map. While it has none, every shard is late.
 type Router struct {
 	Spread
 	pool   *rpc.Pool
 	routes atomic.Pointer[[]*Route] // by shard
 	// peers keeps what is known of each one's health from one map to the next.
 	peers map[peerKey]*Peer
-	// endWait lets requests go ahead. It may be called many times.
-	endWait func()
 }
 
 type peerKey struct{ name, address string }
 
 // NewRouter returns a Router that calls through pool.
 func NewRouter(pool *rpc.Pool) *Router {
-	waitOver := make(chan struct{})
-	r := &Router{pool: pool, endWait: sync.OnceFunc(func() { close(waitOver) })}
-	time.AfterFunc(firstMapWait, r.endWait)
-	r.routes.Store(new([]*Route))
+	r := &Router{pool: pool}
+	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
+	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
 	r.Hedge = nodeHedge
 	r.Route = func(shard uint32) *Route {
-		if len(*r.routes.Load()) == 0 {
-			<-waitOver
-		}
 		routes := *r.routes.Load()
 		if int(shard) >= len(routes) {
 			return nil
@@ -80,6 +73,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		}
 	}
 	r.peers = peers
-	r.routes.Store(&routes)
-	r.endWait()
+	if isFirst := r.routes.Swap(&routes) == nil; isFirst {
+		close(r.mapped)
+	}
 }

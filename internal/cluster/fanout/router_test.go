@@ -111,20 +111,15 @@ func TestNoShardIsMissingWithHalfTheProcessesDead(t *testing.T) {
 func TestRequestsWaitBrieflyForTheFirstMap(t *testing.T) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
-	m := &wire.Map{
-		Cluster:    &wire.Cluster{Shards: 1, Replicas: 1},
-		Nodes:      []*wire.Node{{Name: "only", Address: "127.0.0.1:1"}},
-		Placements: []*wire.Placement{{Nodes: []string{"only"}}},
-	}
+	unplaced := &wire.Map{Cluster: &wire.Cluster{Shards: 3, Replicas: 1}}
 	synctest.Test(t, func(t *testing.T) {
 		pool := trust.NewPool()
 		defer pool.Close()
-		soon, never, began := NewRouter(pool), NewRouter(pool), time.Now()
-		time.AfterFunc(firstMapWait/2, func() { soon.Adopt(m) })
+		soon, never := NewRouter(pool), NewRouter(pool)
+		time.AfterFunc(firstMapWait/4, func() { soon.Adopt(unplaced) })
 
-		require.NotNil(t, soon.Route(0))
-		require.Equal(t, firstMapWait/2, time.Since(began))
-		require.Nil(t, never.Route(0))
-		require.Equal(t, firstMapWait, time.Since(began))
+		require.Equal(t, judged{missing: all, took: firstMapWait / 4}, judge(t, soon, time.Minute, 0))
+		require.Equal(t, judged{late: all, took: firstMapWait / 4}, judge(t, never, firstMapWait/4, 0), "it returns by its deadline")
+		require.Equal(t, judged{late: all, took: firstMapWait / 2}, judge(t, never, time.Minute, 0))
 	})
 }

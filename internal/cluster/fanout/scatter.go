@@ -27,9 +27,11 @@ const (
 	// A peer that has answered no request for pingAfter is pinged. If it ignores the ping
 	// for muteHedge, its calls are hedged whatever the budget.
 	pingAfter, muteHedge = 100 * time.Millisecond, 200 * time.Millisecond
-	// A peer is given up once it has ignored a ping for minGiveUpAfter and for a quarter of the
-	// request's time. A shorter silence may only be a busy machine or a slow network.
-	minGiveUpAfter = time.Second
+	// A call that takes stuckAfter longer than its work, at a peer that answers no other request meanwhile, is hedged
+	// whatever the budget. An overloaded peer does answer others, so this adds nothing to an overload.
+	stuckAfter = time.Second
+	// mostTries is how often a request goes to a peer whose link fails. After the first, each waits for a dial.
+	mostTries = 3
 )
 
 var (
@@ -57,6 +59,10 @@ type plan struct {
 	hedge time.Duration
 	// brief says that each process has a few milliseconds of work at most.
 	brief bool
+	// work is how long a process may work on the request, if it has such a budget.
+	work time.Duration
+	// patient says that a peer that falls silent is waited for until the deadline.
+	patient bool
 }
 
 // group is the unanswered shards of one route.
@@ -64,9 +70,11 @@ type group struct {
 	route   *Route
 	shards  []uint32
 	untried []*Peer
-	calls   int // in flight
-	// refused lists the peers that weren't connected. Each gets one more try after all others, since it may have just restarted.
-	refused []*Peer
+	// unlinked has a peer for each time that it wasn't connected. It is tried again after all
+	// others, since it may have just restarted, or this gateway may have just woken.
+	unlinked []*Peer
+	// declined lists the peers that have failed for good, or have answered without the shards.
+	declined []*Peer
 }
 
 // call is one request to one peer.
@@ -75,6 +83,9 @@ type call[Resp any] struct {
 	groups []*group
 	began  time.Duration
 	hedged bool
+	// wasMute is how long the peer had ignored a ping when the call began, and hadServed its count of answers then.
+	wasMute   time.Duration
+	hadServed int64
 
 	resp Resp
 	err  error
@@ -97,8 +108,11 @@ type scatterer[Resp response] struct {
 	// query that is slow everywhere is left alone, as under load hedging would double it.
 	lateAfter  time.Duration
 	firstCalls int
+	// lastChance is when a call that may be stuck is hedged, counted from its beginning.
+	lastChance time.Duration
 	// muteLimit is how long a peer may ignore a ping and still be waited for.
 	muteLimit time.Duration
+	verdict   *Verdict
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
@@ -106,6 +120,11 @@ type scatterer[Resp response] struct {
 func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	verdict := verdictOf(ctx)
+	if !spread.awaitMap(ctx) {
+		verdict.Late = shards
+		return nil
+	}
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	if p.brief && len(groups) >= wideRoutes {
@@ -123,10 +142,15 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		inFlight:  make(map[*call[Resp]]struct{}, len(groups)),
 		parts:     make([]part[Resp], 0, len(groups)),
 		muteLimit: pingTimeout,
+		verdict:   verdict,
+
+		lastChance: p.work + stuckAfter,
 	}
 	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
-		s.muteLimit = max(minGiveUpAfter, time.Until(deadline)/4)
+		left := time.Until(deadline)
+		s.muteLimit = max(minGiveUpAfter, left/4)
+		s.lastChance = p.work + min(stuckAfter, max(WayBack, (left-p.work)/2))
 	}
 	s.launch(groups, wait)
 	s.firstCalls = len(s.inFlight)
@@ -145,6 +169,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		}
 	}
 	s.abandon()
+	verdict.Late = s.lateShards(groups)
 	return s.parts
 }
 
@@ -188,9 +213,8 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		}
 		peer := g.untried[0]
 		g.untried = g.untried[1:]
-		g.calls++
 		if calls[peer] == nil {
-			calls[peer] = &call[Resp]{peer: peer, began: departure}
+			calls[peer] = &call[Resp]{peer: peer, began: departure, wasMute: peer.muteFor(), hadServed: peer.served.Load()}
 		}
 		calls[peer].groups = append(calls[peer].groups, g)
 	}
@@ -200,7 +224,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		ctx := leaving
 		for _, g := range c.groups {
 			shards = append(shards, g.shards...)
-			if slices.Contains(g.refused, c.peer) {
+			if slices.Contains(g.unlinked, c.peer) {
 				ctx = mux.Insist(s.ctx)
 			}
 		}
@@ -213,6 +237,7 @@ func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint
 	c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 	if c.err == nil {
 		c.peer.hear()
+		c.peer.served.Add(1)
 	}
 	select {
 	case s.results <- c:
@@ -230,22 +255,13 @@ func (s *scatterer[Resp]) waiting() bool {
 	return false
 }
 
-// givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
-// The catalog's word only shortens that wait: it may be the catalog that is cut off.
-func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
-	if !c.hedged || now-c.began < s.hedge {
-		return false
-	}
-	if c.peer.Down.Load() {
-		return c.peer.muteFor(now) > minGiveUpAfter
-	}
-	return c.peer.muteFor(now) > s.muteLimit
-}
-
 // needed reports whether some of the call's shards are still unanswered.
 func (c *call[Resp]) needed() bool {
 	return slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
 }
+
+// peerServesNobody reports whether the peer has answered none of this gateway's requests since the call began.
+func (c *call[Resp]) peerServesNobody() bool { return c.peer.served.Load() == c.hadServed }
 
 var errSilent = errors.New("no answer in time")
 
@@ -258,6 +274,10 @@ func (s *scatterer[Resp]) abandon() {
 		if c.needed() {
 			c.peer.noteFailure(errSilent)
 		}
+		seemsStuck := clock()-c.began >= pingAfter && c.peerServesNobody()
+		if seemsStuck && (c.hedged || c.needed()) {
+			c.peer.suspect()
+		}
 		if c.hedged && s.brief {
 			c.peer.noteLatency(clock() - c.began)
 		}
@@ -268,30 +288,52 @@ func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test
 
 // finish handles a call that has returned, and asks other peers for the shards that it left unanswered.
 func (s *scatterer[Resp]) finish(c *call[Resp]) {
+	if c.err != nil && s.ctx.Err() != nil {
+		return // It is abandoned, with the others in flight.
+	}
 	delete(s.inFlight, c)
-	switch {
-	case c.err == nil:
+	if c.err == nil {
 		s.take(c)
-	case s.ctx.Err() == nil:
+	} else {
 		c.peer.suspect()
 		c.peer.noteFailure(c.err)
 	}
 	var again []*group
 	for _, g := range c.groups {
 		g.shards = slices.DeleteFunc(g.shards, s.isAnswered)
-		if status.Code(c.err) == codes.Unavailable && !slices.Contains(g.refused, c.peer) {
-			g.refused = append(g.refused, c.peer)
-			g.untried = append(g.untried, c.peer)
-		}
-		g.calls--
-		// A failure is retried even with a call in flight: if a hedge has failed, the first call is still late.
-		if len(g.shards) > 0 && (g.calls == 0 || c.err != nil) {
+		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
+		if len(g.shards) > 0 {
+			g.noteLack(c.peer, c.err)
 			again = append(again, g)
 		}
 	}
-	if len(again) > 0 {
+	if len(again) > 0 && s.ctx.Err() == nil {
 		s.launch(again, 0)
 	}
+}
+
+// noteLack records that a call to a peer has ended, with an error or none, and left some of the shards unanswered.
+func (g *group) noteLack(peer *Peer, err error) {
+	switch code := status.Code(err); {
+	case code == codes.DeadlineExceeded:
+		// The request's own time ran out, which says nothing of the peer.
+	case code == codes.Unavailable && g.tries(peer) < mostTries:
+		g.unlinked = append(g.unlinked, peer)
+		g.untried = append(g.untried, peer)
+	default:
+		g.declined = append(g.declined, peer)
+	}
+}
+
+// tries counts the calls to a peer, of which the last has just ended.
+func (g *group) tries(peer *Peer) int {
+	tries := 1
+	for _, earlier := range g.unlinked {
+		if earlier == peer {
+			tries++
+		}
+	}
+	return tries
 }
 
 // take keeps a call's answer, if it is the first for any shard.
@@ -340,9 +382,10 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if c.hedged || !c.needed() {
 			continue
 		}
-		mute := c.peer.Down.Load() || c.peer.muteFor(now) > muteHedge
+		mute := c.peer.Down.Load() || c.peer.muteFor() >= muteHedge
 		overdue := s.lateAfter > 0 && took >= s.lateAfter
-		hedges := mute || overdue && c.spendHedge()
+		stuck := took >= s.lastChance && c.peerServesNobody()
+		hedges := mute || overdue && (stuck || c.spendHedge())
 		if !hedges {
 			continue
 		}

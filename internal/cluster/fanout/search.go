@@ -49,6 +49,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
 	views := newViews(req.View)
 	p := s.plan(req.View)
 	p.brief = p.brief && req.FurtherUs == 0
+	p.work = milliseconds(req.BudgetMs)
 	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
 		return withView(views, func(view *wire.View) (*wire.Scans, error) {
 			part := Narrow(req, shards)

@@ -13,7 +13,8 @@ import (
 // a second with 1,000. The map changes with every entry while a large cluster starts.
 const mapPause = 250 * time.Microsecond
 
-// followMap fetches the map whenever the log tells of a newer one.
+// followMap fetches the map whenever the log tells of a newer one. Searches wait for the
+// first, so that doesn't wait for the log's stream, which is slow to leave a silent catalog.
 func (f *Feeder) followMap(ctx context.Context) {
 	var have uint64 // the epoch of the last map
 	var restarts uint64
@@ -22,7 +23,7 @@ func (f *Feeder) followMap(ctx context.Context) {
 		if now != restarts {
 			have, restarts = 0, now // Another history's map may have a lower epoch.
 		}
-		return f.feed.mapEpoch.Load() > have
+		return f.topology.Load() == nil || f.feed.mapEpoch.Load() > have
 	}
 	for f.feed.grew.Until(ctx, outdated) == nil {
 		pause := signOfLife

@@ -14,19 +14,17 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Requests wait up to catchUpWait for a replica that has just fallen behind, by at most
-// closeBehind entries. Any other is left out at once, so that its twin is asked.
-const (
-	catchUpWait = 200 * time.Millisecond
-	closeBehind = 8
-)
+// Requests wait for a replica that is behind until catchUpWait after the first of them found it so: one that
+// has just woken, or found a new feeder, takes many entries at once. Then it is left out at once, so that its twin is asked.
+const catchUpWait = 200 * time.Millisecond
 
 // ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
 func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
+	asked := time.Now()
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
-			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch) && h.feed.table.Has(epoch, hash) {
+			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch, asked) && h.feed.table.Has(epoch, hash) {
 				replicas = append(replicas, r)
 			}
 		}
@@ -34,15 +32,13 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 	return replicas
 }
 
-func (r *replica) reach(ctx context.Context, epoch uint64) bool {
-	if r.applied.Load()+closeBehind < epoch {
-		return false
-	}
+// reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
+func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time) bool {
 	if r.applied.Load() < epoch {
-		r.behindSince.CompareAndSwap(nil, new(time.Now()))
+		r.behindSince.CompareAndSwap(nil, new(asked))
 		since := r.behindSince.Load()
 		if since == nil {
-			since = new(time.Now())
+			since = new(asked)
 		}
 		left := catchUpWait - time.Since(*since)
 		if left <= 0 {

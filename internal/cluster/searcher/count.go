@@ -2,7 +2,11 @@ package searcher
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
@@ -43,6 +47,8 @@ type count struct {
 	*job
 	*driver
 	by wire.CountRequest_By
+	// silent lists the shards that some round found missing. No later one waits for them.
+	silent roaring.Bitmap
 }
 
 // round is the answer of some shards, which looked at each location with the probability rate.
@@ -202,10 +208,18 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 // has until the request's deadline to answer. A budget of zero is each process's allowance.
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
 	parts := max(1, len(shards))
-	resp, _, err := roundTrip(c.driver, inHits, shards, c.Shards.Count, &wire.CountRequest{
-		View: c.stepView(c.begin.View), Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
+	asked := slices.DeleteFunc(slices.Clone(shards), c.silent.Contains)
+	resp, missing, err := roundTrip(c.driver, inHits, asked, c.Shards.Count, &wire.CountRequest{
+		View: c.stepView(c.begin.View), Shards: asked, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
 		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: budgetMS(within),
 	})
+	if missing != nil {
+		c.silent.Or(missing)
+	}
+	isTrial := len(shards) < len(c.shards)
+	if errors.Is(err, errLate) && isTrial && len(resp.Answered) > 0 {
+		err = nil // Those that answered are a sample too.
+	}
 	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.Answered)))
 	return round{resp, rate, scale}, err
 }

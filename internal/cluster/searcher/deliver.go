@@ -56,8 +56,8 @@ type delivery struct {
 	// given counts the hits that are done with, and results those of them that were shown.
 	given, results         int
 	cutLines, cutLocations bool
-	// fetched says that the page has had its first round of fetching.
-	fetched bool
+	// fetchBy is when a page that is still small stops fetching. It is zero until the first round of that.
+	fetchBy time.Time
 	began   time.Time
 	commits map[string]string
 	webURLs map[string]api.WebURL
@@ -111,7 +111,7 @@ func (p *page) mustFetch() bool {
 	if p.hits[p.given].File == nil {
 		return true
 	}
-	return !p.fetched && len(p.lacking()) > 0
+	return p.fetchBy.IsZero() && len(p.lacking()) > 0
 }
 
 // name is describe, timed as a stage of the page.
@@ -130,13 +130,15 @@ func (p *page) heldBytes() (bytes int) {
 
 // room returns the bytes that the next fetch may bring, and for how many hits from the next one on.
 func (p *page) room() (bytes, hits int) {
-	// Each file's piece may run over by a line, with its context.
-	const fewestAtOnce = 8
+	// Each file's piece may run over by a line, with its context. So only a few are asked
+	// for at once if that may be long, and some more once the page's files have proved small.
+	const few, more = 8, 32
 	bytes = pieceBytes - p.heldBytes()
 	if bytes <= 0 {
 		return pieceBytes, 1
 	}
-	return bytes, max(fewestAtOnce, bytes/(match.MaxLine*(1+2*int(p.detail.Context))))
+	likelyToFit := min(more, bytes*p.given/max(1, p.out.Size()))
+	return bytes, max(few, likelyToFit, bytes/(match.MaxLine*(1+2*int(p.detail.Context))))
 }
 
 // lacking returns the hits without a file that there is room to fetch.
@@ -207,6 +209,9 @@ func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) 
 	switch {
 	case errors.Is(err, admit.ErrOverloaded) && p.out.Size() > 0:
 		resp.OutOfBudget = true // The answer has begun, so it is too late to refuse.
+	case errors.Is(err, errLate) && (p.out.Size() > 0 || len(resp.Files) > 0 || p.heldBytes() > 0):
+		resp.OutOfBudget = true
+		p.loseShards(missing)
 	case err != nil:
 		return nil, err
 	default:
@@ -217,20 +222,27 @@ func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) 
 }
 
 // prepareFetch reports whether a round of fetching may go ahead. Until the answer has begun, a fetch is part
-// of the search. After that, each sends what has been written, waits its turn in the queue, and gets a timeout of its own.
+// of the search. After that, each waits its turn in the queue. A small page must be whole by the timeout.
+// One of over a piece sends what has been written, and each of its fetches gets a timeout of its own.
 func (p *page) prepareFetch() (inTime bool, err error) {
-	if !p.fetched || p.out.Size() == 0 {
-		p.fetched = true
+	if p.fetchBy.IsZero() {
+		p.fetchBy = time.Now().Add(max(p.timeToWork(), leastRound))
+	}
+	if p.out.Size() == 0 {
 		return true, nil
 	}
 	p.settle()
-	if err := p.out.Flush(); err != nil {
-		return false, err
+	left := time.Until(p.fetchBy)
+	if p.out.Size() >= pieceBytes {
+		if err := p.out.Flush(); err != nil {
+			return false, err
+		}
+		left = pieceTimeout
 	}
-	if time.Since(p.began) > longestPage {
+	if left <= 0 || time.Since(p.began) > longestPage {
 		return false, nil
 	}
-	p.renew(pieceTimeout)
+	p.renew(left)
 	admitted := p.reserve(admit.Need{Work: pieceWork, Background: true}) == nil
 	return admitted, p.ctx.Err()
 }

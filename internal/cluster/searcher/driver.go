@@ -7,6 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -32,6 +33,8 @@ type driver struct {
 	// The deadline is timeout after the request began, or after the last call of renew.
 	deadline time.Time
 	timeout  time.Duration
+	// catalogTook is the time of the request's first call, which shows how slow this gateway's way to others is.
+	catalogTook time.Duration
 
 	// charged is what the request has cost its caller, and settled the part that the queue knows of.
 	charged, settled time.Duration
@@ -137,14 +140,18 @@ type answer interface {
 	GetWork() *wire.Work
 }
 
+// errLate says that a round ended before some shards had answered, though nothing shows that they are missing.
+var errLate = api.Errorf(api.CodeUnavailable, "Try again, through another gateway or with a longer timeout.", "this gateway didn't hear from the shards in time")
+
 // roundTrip sends a request to some shards, charges for their work, and returns those that are missing.
-// A shard that times out during overload, or in a step that may wait behind others, is busy and not missing.
-// The error is then admit.ErrOverloaded.
+// If others are late, the error is errLate, and the answer still holds for the rest. If the cluster
+// is so busy that they are likely to have waited for other work, it is admit.ErrOverloaded.
 func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req) A, req Req) (A, *roaring.Bitmap, error) {
 	defer d.stages.time(in)()
 	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
 	defer cancel()
-	resp := send(ctx, req)
+	verdict := &fanout.Verdict{RoundTrip: d.catalogTook}
+	resp := send(fanout.WithVerdict(ctx, verdict), req)
 	d.work.Add(resp.GetWork())
 	d.charged += cost.Call + cost.Charged(resp.GetWork())
 	if err := d.ctx.Err(); err != nil {
@@ -152,8 +159,15 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 	}
 	missing := unheard(asked, resp.GetAnswered())
 	timedOut := !missing.IsEmpty() && ctx.Err() != nil
-	if timedOut && (d.ticket.MayWait() || d.queue.Overloaded()) {
+	someLate := len(verdict.Late) > 0
+	// A heavy caller's step gets only spare cores. If no shard had any, none has reported the wait either.
+	hadNoTurn := d.ticket.Behind() && len(resp.GetAnswered()) == 0
+	switch {
+	case timedOut && d.queue.Overloaded(), someLate && (d.ticket.MayWait() || hadNoTurn):
 		return resp, nil, admit.ErrOverloaded
+	case someLate:
+		missing.AndNot(roaring.BitmapOf(verdict.Late...))
+		return resp, missing, errLate
 	}
 	return resp, missing, nil
 }

@@ -71,11 +71,19 @@ func (p *page) round(in stage, req *wire.SearchRequest) (*fanout.Found, error) {
 	if found.Slowest.Took >= p.slowest.Took {
 		p.slowest = found.Slowest
 	}
-	if err != nil {
+	someLate := errors.Is(err, errLate)
+	if err != nil && !someLate {
 		return nil, err
 	}
 	p.take(req, found.Scans)
 	p.loseShards(missing)
+	if someLate {
+		if p.asked() == 0 {
+			return nil, err
+		}
+		p.gaps.outOfBudget = true
+		p.giveUp(unheard(req.Shards, found.Answered))
+	}
 	p.gaps.oversized = p.oversized()
 	for _, scan := range found.Scans {
 		p.gaps.obstacles |= query.Obstacles(scan.Obstacles)

@@ -1,8 +1,8 @@
 // Package searcher runs a search from its catalog read to its answer: it waits its turn,
 // fans out, merges a page, and says exactly what the page leaves out.
 //
-// A shard is missing unless it answered every round. That is worked out from the
-// shards that were heard, never from the failures that happened to be seen.
+// A shard leaves a gap unless it answered every round. That is worked out from the shards that were heard,
+// never from the failures that happened to be seen. The gap is a missing shard, or else time that ran out.
 //
 // To follow a search, start at Search in page.go. A driver (driver.go) makes each round trip. The frontier
 // (frontier.go) says what to ask next, rounds.go asks it, estimate.go decides whether a costly search may go on,
@@ -93,10 +93,12 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	}
 	ctx, cancel := catalogContext(d.ctx, &d.deadline)
 	defer cancel()
+	asked := time.Now()
 	begin, err := s.Catalog.Begin(ctx, req)
 	if err != nil {
 		return nil, err
 	}
+	d.catalogTook = time.Since(asked)
 	begin.View.User = s.Queue.Caller(req.Credentials).ID()
 	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
 	j.gaps.missing = roaring.New()

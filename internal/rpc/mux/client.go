@@ -22,8 +22,6 @@ const (
 	// These find a restarted peer within half a second, and a healed link without waiting for TCP's own growing pauses.
 	firstPause, longestPause = 25 * time.Millisecond, 400 * time.Millisecond
 	dialTimeout              = 3 * time.Second
-	// quickRefusal tells a host on which nothing listens from one that doesn't answer.
-	quickRefusal = 100 * time.Millisecond
 	// idleLimit lets go of a peer that is no longer called.
 	idleLimit = 5 * time.Minute
 )
@@ -42,12 +40,12 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
-	// refusedAt is when the last dial failed, if it failed at once. A call made with Insist then
-	// signals redial, which ends the pause before the next dial.
-	refusedAt time.Time
-	redial    chan struct{}
-	lastID    uint32
-	waiting   map[uint32]chan reply
+	// dialFailed is when the last dial failed, or zero if it made a link. Unless that was just now, a call
+	// made with Insist clears failure and signals redial, which ends the pause before the next dial.
+	dialFailed time.Time
+	redial     chan struct{}
+	lastID     uint32
+	waiting    map[uint32]chan reply
 }
 
 type reply struct {
@@ -62,8 +60,8 @@ func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteClos
 
 type insistKey struct{}
 
-// Insist returns a context whose calls dial again at once, where they would
-// fail because the last dial was refused. It is for a caller with nobody else to ask.
+// Insist returns a context whose calls wait for another dial, where they would fail
+// because the link was lost or an earlier dial failed. It is for a caller with nobody else to ask.
 func Insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistKey{}, true) }
 
 type departureKey struct{}
@@ -123,8 +121,8 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 			c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
 		}
 		return true
-	case !c.refusedAt.IsZero() && time.Since(c.refusedAt) > firstPause && ctx.Value(insistKey{}) != nil:
-		c.failure, c.refusedAt = nil, time.Time{}
+	case c.failure != nil && c.keeping && time.Since(c.dialFailed) > firstPause && ctx.Value(insistKey{}) != nil:
+		c.failure = nil
 		select {
 		case c.redial <- struct{}{}:
 		default:
@@ -185,7 +183,7 @@ func (c *Client) keep() {
 		}
 	}
 	c.mu.Lock()
-	c.keeping, c.failure, c.refusedAt = false, nil, time.Time{}
+	c.keeping, c.failure = false, nil
 	if c.ctx.Err() != nil {
 		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
 	}
@@ -217,16 +215,10 @@ func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
 // connect dials, and runs the link until it closes. It returns how long that was.
 func (c *Client) connect(ctx context.Context) time.Duration {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
-	dialled := time.Now()
 	conn, err := c.dial(dialling)
 	cancel()
 	if err != nil {
 		c.set(nil, err)
-		if time.Since(dialled) < quickRefusal {
-			c.mu.Lock()
-			c.refusedAt = time.Now()
-			c.mu.Unlock()
-		}
 		return 0
 	}
 	l, began := newLink(conn), time.Now()
@@ -240,7 +232,11 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 // set changes the link. With the loss of one, its calls fail.
 func (c *Client) set(l *link, cause error) {
 	c.mu.Lock()
-	c.link, c.failure, c.refusedAt = l, nil, time.Time{}
+	c.dialFailed = time.Time{}
+	if c.link == nil && l == nil {
+		c.dialFailed = time.Now()
+	}
+	c.link, c.failure = l, nil
 	if cause != nil {
 		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())
 	}

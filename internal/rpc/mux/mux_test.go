@@ -332,3 +332,22 @@ func TestAMalformedFrameClosesTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatInsistsOutlastsALostLink(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		require.NoError(t, p.ping(t.Context()))
+		(*p.hangUp.Load())()
+		synctest.Wait()
+		require.Error(t, p.ping(t.Context()), "a caller with others to ask fails at once")
+		require.NoError(t, p.ping(Insist(t.Context())))
+
+		p.down.Store(true)
+		(*p.hangUp.Load())()
+		synctest.Wait()
+		dials := p.dials.Load()
+		for range 10 {
+			require.Error(t, p.ping(Insist(t.Context())))
+		}
+		require.Equal(t, dials+1, p.dials.Load(), "a dial that has just failed isn't repeated")
+	})
+}
