@@ -13,6 +13,9 @@ const (
 	twinGrace = 500 * time.Millisecond
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
+	// workGrace is the same for a shard with a replica that is at work on an entry. A change of a repository's settings
+	// rewrites all its locations, on every replica at once. It leaves time for a push to be searchable within its minute.
+	workGrace = 30 * time.Second
 )
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
@@ -67,7 +70,7 @@ func (s *survey) staged(push *state.Pending) (some, all bool) {
 
 // visible returns the newest epoch at which searches won't have to wait for the log.
 func (s *survey) visible() uint64 {
-	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
+	everyReplica, everyShard, everyShardAtWork := s.meta.Epoch, s.meta.Epoch, s.meta.Epoch
 	for _, shard := range s.synced {
 		replicas, standing := shard.reports, shard.standing
 		var best uint64
@@ -79,6 +82,9 @@ func (s *survey) visible() uint64 {
 			everyShard = min(everyShard, best)
 			for _, replica := range replicas {
 				everyReplica = min(everyReplica, replica.GetApplied())
+				if replica.GetApplying() && replica.Applied == best {
+					everyShardAtWork = min(everyShardAtWork, best)
+				}
 			}
 		}
 	}
@@ -87,5 +93,6 @@ func (s *survey) visible() uint64 {
 	if s.deafFor(s.now) > 0 || s.listened() < applyGrace {
 		return visible
 	}
-	return max(visible, s.markBefore(s.now, applyGrace).head)
+	overdue := min(s.markBefore(s.now, applyGrace).head, everyShardAtWork)
+	return max(visible, overdue, s.markBefore(s.now, workGrace).head)
 }
