@@ -107,6 +107,8 @@ func exactCommand() *cobra.Command {
 	var f freshFlags
 	t.addFlags(cmd)
 	f.add(cmd, 0)
+	// It takes away the one shortcut in the scan that judges answers. It is off because it is about 10 times slower. Turn it on if you doubt that
+	// shortcut. No journal entry covers it.
 	everyLine := cmd.Flags().Bool("every-line", false, "run the regexp on every line, even one that lacks a required word (about 10 times slower)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		spur, status, err := t.spur(cmd, bench.Spur{})
@@ -141,6 +143,8 @@ func compareCommand() *cobra.Command {
 	page := pageFlags(cmd)
 	peer := cmd.Flags().String("peer", "", "the `URL` of a zoekt-webserver -rpc with the same repositories")
 	peerPID := cmd.Flags().Int("peer-pid", 0, "its process id, for its CPU time")
+	// It shortens a comparison; by how much wasn't measured. It is off because it leaves out the other classes of query. Turn it on between two
+	// small changes. See journal/beside-zoekt.md.
 	cmd.Flags().BoolVar(&c.Brief, "brief", false, "time only pages and exports of the ordinary fresh queries")
 	cmd.Flags().IntVar(&c.Rounds, "rounds", 3, "runs of each measure on each server")
 	cmd.Flags().DurationVar(&c.Duration, "duration", 4*time.Second, "the least length of a throughput run")
@@ -215,6 +219,8 @@ func rateCommand() *cobra.Command {
 	page := pageFlags(cmd)
 	classes := cmd.Flags().StringSlice("class", nil, "time each of these classes alone (default: the ordinary ones together)")
 	cmd.Flags().IntVar(&run.Clients, "clients", bench.Clients, "searches in flight")
+	// It times exports. It is off because most searches are pages. It chooses what is measured, and has no gain of its own. See
+	// journal/beside-zoekt.md.
 	cmd.Flags().BoolVar(&run.Export, "export", false, "export every match instead of asking for a page")
 	cmd.Flags().DurationVar(&run.AtLeast, "duration", 10*time.Second, "the least length of a run")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

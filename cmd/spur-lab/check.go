@@ -33,8 +33,14 @@ func checkCommand() *cobra.Command {
 	flags.IntVar(&config.Searchers, "searchers", 4, "how many clients search on each gateway")
 	flags.DurationVar(&config.Pause, "pause", 300*time.Millisecond, "a client's mean rest between two steps")
 	flags.DurationVar(&config.SnapshotAge, "snapshot-age", 5*time.Minute, "how long a snapshot must stay usable")
+	// It keeps the checker from blaming a gateway that a proxy didn't tell of its caller's leaving. It is off because it excuses abandoned writes
+	// that land late. Turn it on only behind a load balancer. There is no gain to measure. See journal/checker.md.
 	flags.BoolVar(&config.Proxied, "proxied", false, "the servers are load balancers, which may hide from a gateway that its caller has gone")
+	// It lets a run go on past a damaged repository. It is off because that is otherwise a broken promise. Turn it on only if the faults destroy
+	// every copy of something. There is no gain to measure. See journal/repair.md.
 	flags.BoolVar(&config.MayLoseData, "may-lose-data", false, "the faults may destroy every copy of something, so a repository may be withheld as damaged")
+	// It aims at the time in which pushes wait: it found 70 and 74 violations in 8a4a678. It is off because it needs shards that are kept from
+	// indexing, and doesn't wait for pushes. Turn it on with that fault. See journal/rights-in-time.md.
 	flags.BoolVar(&config.Starved, "starved", false, "shards will be kept from indexing, so wait for no push, and change access around those that lag")
 	judge := addJudgement(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -71,6 +77,7 @@ func recheckCommand() *cobra.Command {
 
 // addJudgement returns a function that checks a record and prints the report as the command's flags say.
 func addJudgement(cmd *cobra.Command) func(record string) error {
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON, with every episode of partial answers and errors")
 	return func(record string) error {
 		report, err := checker.Check(record)

@@ -57,6 +57,8 @@ func loadCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(&f.part, "part", "this machine's part, counting from 0")
 	flags.DurationVar(&traffic.Duration, "duration", traffic.Duration, "how long to play")
+	// --ramp-to, --weak and --flood find the limit, or what others suffer beside costly searches. They are off because the plain load is the peak
+	// that the goals are set for. Turn one on to test overload. They have no gain of their own. See journal/pressure.md.
 	flags.Float64Var(&traffic.RampTo, "ramp-to", 0, "raise the rate of searches steadily, to this by the end")
 	flags.Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
 	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends costly searches, exports and downloads without pause, on this many connections")
@@ -155,6 +157,7 @@ func parseTime(text string, start time.Time) (time.Time, error) {
 
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "report SAMPLES...", Short: "Print one report from the samples files of several parts, or of a stretch of time"}
+	// It shows when a run went wrong. It is off because the summary is shorter. There is no gain to measure, and no journal entry.
 	series := cmd.Flags().Bool("series", false, "print a CSV row for each second instead")
 	return onSamples(cmd, func(cmd *cobra.Command, samples []load.Sample, _ time.Time) error {
 		if *series {

@@ -53,6 +53,7 @@ func outagesCommand() *cobra.Command {
 	}
 	traffic := load.Peak
 	rateFlags(cmd, &traffic)
+	// As for load: off, so that only the fault is timed. It has no gain of its own. See journal/pressure.md.
 	cmd.Flags().Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
 	phase := cmd.Flags().Duration("phase", 20*time.Second, "how long each fault lasts, and the calm before it")
 	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error {

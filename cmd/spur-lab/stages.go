@@ -19,6 +19,8 @@ func stagesCommand() *cobra.Command {
 	}
 	data := cmd.Flags().String("data", "", "the `folder` of a spur up on this machine, for all its processes")
 	watch := cmd.Flags().Duration("for", 10*time.Second, "how long to watch")
+	// It shows a process that differs from the rest. It is off because a large cluster has hundreds. There is no gain to measure, and no journal
+	// entry.
 	each := cmd.Flags().Bool("each", false, "list every process")
 	cmd.RunE = func(cmd *cobra.Command, addresses []string) error {
 		if *data != "" {

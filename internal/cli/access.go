@@ -39,6 +39,7 @@ func repoCommand() *cobra.Command {
 
 func repoListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the repositories that you may read", Args: cobra.NoArgs}
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each repository")
 	owner := cmd.Flags().String("owner", "", "list only those of this `OWNER`")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -83,6 +84,7 @@ func indexing(repo api.Repo) string {
 
 func repoShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show OWNER/NAME", Short: "Show a repository's settings, and how far it is indexed", Args: cobra.ExactArgs(1)}
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		repo, err := c.Repo(cmd.Context(), args[0])
@@ -108,6 +110,8 @@ func repoShowCommand() *cobra.Command {
 
 func settingsFlags(flags *pflag.FlagSet) *api.RepoSettings {
 	var s api.RepoSettings
+	// --public, --fork and --archived are facts about a repository, and change only if they are given. A new one is private, so that nothing is
+	// published by mistake. There is no gain to measure. See journal/new-readers.md.
 	flags.BoolVar(&s.Public, "public", false, "let anyone read it")
 	flags.StringSliceVar(&s.Readers, "readers", nil, "all who may read it, such as user:ann,team:acme/eng")
 	flags.IntVar(&s.Stars, "stars", 0, "its popularity, which ranks public repositories")

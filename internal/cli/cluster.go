@@ -26,7 +26,10 @@ const (
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag, and whether a host may be stopped", Args: cobra.NoArgs}
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
+	// It shows why searches were slow, in place of the cluster's state. Turn it on when users complain. It only chooses a view, so there is no
+	// gain to measure. See journal/monitoring.md.
 	slow := cmd.Flags().Bool("slow", false, "list this gateway's slowest searches of the last 15 minutes")
 	// Whoever asks during an outage wants to hear of it, and not to wait for its end.
 	const noRetries = -1
@@ -119,6 +122,7 @@ It shows its progress every few seconds, and waits up to 10 minutes for a store 
 The exit status is 0 if they agree, 1 if they differ or something is damaged, and 2 if shards are missing.`,
 		Args: cobra.NoArgs,
 	}
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		found, err := c.VerifyInParts(cmd.Context(), func(soFar *api.VerifyReport) {
@@ -166,7 +170,10 @@ func drainCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
+	// It is the opposite command, for a machine that is to stay after all. There is no gain to measure. See journal/placement-and-publishing.md.
 	undo := cmd.Flags().Bool("undo", false, "let the machine take shards again")
+	// It returns only when the machine holds no shard. It is off because moving shards can take long. Turn it on in a script that stops the
+	// machine next. There is no gain to measure. See journal/placement-and-publishing.md.
 	await := cmd.Flags().Bool("wait", false, "return once the machine holds no shard; 'spur status' says whether it may then be stopped")
 	cmd.MarkFlagsMutuallyExclusive("undo", "wait")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {

@@ -45,9 +45,12 @@ With --lines, count the matching lines too. That is always exact, and takes as l
 	flags.SortFlags = false
 	f.register(flags)
 	flags.StringVar(&f.request.By, "by", "", "count each `GROUP` too: repo, org or language")
+	// It counts lines as well as files. It is off because each file must then be read to its end, and not only to its first match; that cost
+	// wasn't measured. Turn it on to size a change of code. See journal/counts.md.
 	flags.BoolVar(&f.lines, "lines", false, "count matching lines, and then their files")
 	flags.IntVar(&f.request.Limit, "limit", api.DefaultGroups, "print at most `N` groups")
 	flags.DurationVar(&f.timeout, "timeout", api.MaxTimeoutMS*time.Millisecond, "estimate if the exact number would take longer")
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	flags.BoolVar(&f.json, "json", false, "print the API's answer")
 	cmd.MarkFlagsMutuallyExclusive("lines", "timeout")
 	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage}

@@ -26,6 +26,7 @@ The exit status is 0 for a match, 1 for none, and 2 for an error or an export th
 	}
 	takeQuery(cmd)
 	s.register(cmd.Flags())
+	// It opens in a spreadsheet. It is off because JSON Lines keeps every field as it is. There is no gain to measure. See journal/clients.md.
 	cmd.Flags().BoolVar(&s.csv, "csv", false, "print CSV for a spreadsheet: repo, path, line, text, commit and url")
 	return calling(cmd, s.run)
 }

@@ -36,8 +36,13 @@ source is refused, unless --repo gives it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
+	// It lets anyone search the code. It is off so that nothing is published by mistake. Turn it on for code that is public anyway. There is no
+	// gain to measure. See journal/sync-compares.md.
 	cmd.Flags().BoolVar(&p.public, "public", false, "let anyone read it; --public=false makes it private; other settings stay")
+	// It returns only when a search would find the push. It is off because a stored push is safe already, and waiting can take up to 60 s. Turn it
+	// on in a script that searches next. journal/sources.md has times with it; the difference wasn't measured.
 	cmd.Flags().BoolVar(&p.wait, "wait", false, "return once it is searchable, not once it is stored")
+	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&p.json, "json", false, "print a line of JSON for each repository")
 	return calling(cmd, p.run)
 }

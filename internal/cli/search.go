@@ -23,6 +23,8 @@ import (
 type queryFlags struct{ ignoreCase, caseSensitive, fixed, words bool }
 
 func (q *queryFlags) register(flags *pflag.FlagSet) {
+	// These four change what a query means, as in grep. They are off so that a query means here what it does on the page. Turn one on for the
+	// search that needs it. There is no gain to measure. See journal/query-syntax.md.
 	flags.BoolVarP(&q.ignoreCase, "ignore-case", "i", false, "ignore case; this is the default, and overrides -s")
 	flags.BoolVarP(&q.caseSensitive, "case-sensitive", "s", false, "match case exactly, as case:yes does")
 	flags.BoolVarP(&q.fixed, "fixed-strings", "F", false, "take the first argument as one literal, whatever it holds")
@@ -94,12 +96,16 @@ match, 1 for none, and 2 for an error or an answer that lacks shards or stopped 
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	s.register(flags)
+	// -l, -c, -o and --json choose another form of output, for scripts. They are off because people want the lines. There is no gain to measure.
+	// See journal/clients.md.
 	flags.BoolVarP(&s.namesOnly, "files-with-matches", "l", false, "print only the names of the files")
 	flags.BoolVarP(&s.counts, "count", "c", false, "print the number of matching lines in each file")
 	flags.BoolVarP(&s.onlyMatching, "only-matching", "o", false, "print only the matches, each on a line of its own")
 	flags.IntVarP(&s.context, "context", "C", 0, "print `N` lines around each match")
 	flags.IntVarP(&s.after, "after-context", "A", 0, "print `N` lines after each match")
 	flags.IntVarP(&s.before, "before-context", "B", 0, "print `N` lines before each match")
+	// It gives every match, by an export. It is off because that reads all matching files and ranks none, where a page stops early. Turn it on
+	// when nothing may be missed. The difference depends on the query; journal/answers-in-pieces.md tells how exports are sent.
 	flags.BoolVar(&s.all, "all", false, "print every match in every file, in no particular order")
 	flags.BoolVar(&s.json, "json", false, "print the API's answer: one JSON object, or JSON Lines with --all")
 	flags.IntVar(&s.request.Limit, "limit", api.DefaultLimit, "print at most `N` distinct files")

@@ -70,11 +70,17 @@ credentials, stays as it is. A name that came from another source is refused, un
 	}
 	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token that can read the organisations' repositories")
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
+	// It leaves no process running. It is off because commits and closed remotes are then followed only at the next run. Turn it on under cron or
+	// in CI. Nothing was measured for this switch. See journal/sources.md.
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
+	// It spares the admin from opening each new repository. It is off so that nothing is published by mistake. Turn it on to mirror open source.
+	// There is no gain to measure. See journal/sync-compares.md.
 	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that exist keep their settings")
 	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
+	// It follows a push at once, and not at the next pass. It is off because it opens a port and needs a secret. Turn it on if the code host can
+	// reach this machine. Its gain wasn't measured. See journal/sources.md.
 	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab, Gitea and Bitbucket webhooks at this `ADDRESS`")
 	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")

@@ -107,6 +107,8 @@ func backupCommand() *cobra.Command {
 	b.add(flags, defaultData())
 	b.to.addAs(flags, "to", "where the backup goes")
 	flags.StringVar(&b.work, "work-dir", os.TempDir(), "a `folder` with room for two copies of the catalog")
+	// It finds and replaces damage in the backup. It is off because it reads the whole backup, where a run otherwise copies only what is new; its
+	// cost wasn't measured. Turn it on now and then. See journal/recovery.md.
 	flags.BoolVar(&b.verify, "verify", false, "also read all that the backup already has, and replace what is damaged")
 	b.logs.add(flags)
 	markRequired(cmd, "to")

@@ -28,6 +28,8 @@ func etcdCommand() *cobra.Command {
 	flags.StringToStringVar(&config.Members, "members", nil, "all three members, as `NAME=HOST:PEERPORT,...` (default this one alone)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "`address` for the other members, if not the one in --members")
 	addEtcdFlags(flags, &config)
+	// It lets etcd go on when another member is gone for good. It is off because an old disk can then win an election: in a trial, 50 of 50
+	// acknowledged writes were lost. Turn it on for one start, when you know that this disk is current. See journal/etcd-rejoin.md.
 	flags.BoolVar(&config.Unchecked, "unchecked", false, "start without the others' consent, for one start only; with an old disk this can lose acknowledged writes")
 	return cmd
 }

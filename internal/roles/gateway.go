@@ -57,6 +57,8 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
+	// It keeps the port taken while the gateway restarts, so that no other program gets the admin's token. It is off because it needs
+	// a socket from a supervisor, and spur up turns it on. There is no gain to measure. See journal/bug-token-goes-to-the-gateways-successor.md.
 	flags.BoolVar(&f.inherited, "http-inherited", false, "serve the supervisor's socket for --http")
 	flags.Lookup("http-inherited").Hidden = true
 	f.addPublic(cmd)
@@ -67,13 +69,21 @@ func gatewayCommand() *cobra.Command {
 // addPublic adds the flags of the public port, which the supervisors pass on.
 func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags := cmd.Flags()
+	// It encrypts users' code and tokens. It is off because it needs a certificate, and a gateway listens on loopback unless told otherwise. Turn
+	// it on before others can reach --http. Its cost wasn't measured. No journal entry covers it.
 	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
+	// It lets users sign in with the code host's JWTs, with no token from Spur. It is off because it needs that host's keys, and a JWT can't be
+	// revoked. Turn it on if the host issues short-lived ones. Nothing was measured. See journal/rights-in-time.md.
 	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
 	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
 	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
 	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that names its user, such as preferred_username for Gitea and GitLab")
+	// It gives each caller behind a proxy a share of their own. It is off because anyone else could forge X-Forwarded-For. Turn it on behind a
+	// load balancer, with that one's addresses. Its gain wasn't measured; journal/pressure.md tells how callers are told apart.
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
+	// It lets a load balancer turn away before a gateway stops, so that no request is refused. It is off because it delays every stop. Turn it on
+	// behind a load balancer, for a little longer than its checks take. Its gain wasn't measured. No journal entry covers it.
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")

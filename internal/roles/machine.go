@@ -43,6 +43,8 @@ func machineCommand() *cobra.Command {
 	flags.StringSliceVar(&m.etcdHosts, "etcd-hosts", nil, "the 1 or 3 `hosts` that run etcd, unless --etcd names an existing one")
 	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
 	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")
+	// It makes this machine serve users. It is off because a cluster needs far fewer gateways than shard processes. Turn it on for the machines
+	// behind the load balancer. Nothing was measured for this switch; journal/direct-calls.md tells what gateways do.
 	flags.BoolVar(&m.gateway, "gateway", false, "run a gateway on this machine")
 	flags.StringVar(&m.http, "http", hostPort(loopback, httpPort), "the gateway's `address` for the web page and the API")
 	flags.StringVar(&m.tokenFile, "admin-token-file", "", "the gateway's `file` with the admin token")

@@ -83,6 +83,9 @@ func (r role) command() *cobra.Command {
 	addSecretFlag(cmd, &f.secretFile)
 	flags.StringVar(&f.listen, "listen", hostPort(loopback, r.port), "`address` for calls from other Spur processes")
 	flags.StringVar(&f.advertise, "advertise", "", "`address` by which they reach it, if not --listen")
+	// It ends a process whose supervisor has died, so that none is left as an orphan. It is off because a process that is started by hand or by
+	// systemd may have no standard input, and would stop at once. spur up and spur machine turn it on for their children. There is no gain to
+	// measure. See journal/processes.md.
 	flags.BoolVar(&f.supervised, "supervised", false, "stop when standard input closes")
 	flags.Lookup("supervised").Hidden = true
 	f.logs.add(flags)

@@ -49,6 +49,9 @@ func recoverCommand() *cobra.Command {
 	r.add(flags, "")
 	r.from.addAs(flags, "from", "a backup to copy into the store first, which must be empty")
 	flags.StringArrayVar(&r.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
+	// It lets a recovery go on that can't prove that no answered write is missing. It is off because a lost revocation gives access back, and
+	// because it ends all tokens. Turn it on once no newer etcd folder or catalog's disk can be found. There is no gain to measure. See
+	// journal/history-has-an-identity.md.
 	flags.BoolVar(&r.acceptLoss, "accept-loss", false, "go on although answered writes, revocations included, may be lost")
 	r.logs.add(flags)
 	markRequired(cmd, "data")

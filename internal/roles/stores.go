@@ -33,6 +33,8 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.location, "store", "", "the object store: a `folder`, or s3://BUCKET[/PREFIX] with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringSliceVar(&f.endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers, one for each host")
 	flags.StringVar(&f.region, "s3-region", "", "the bucket's `region` (default: the one in an AWS endpoint's name, or us-east-1)")
+	// It renews keys by itself, so none is kept in a file. It is off because it asks AWS's metadata service, which other stores lack. Turn it on
+	// for a machine, container or pod that has a role. Nothing was measured. No journal entry covers it.
 	flags.BoolVar(&f.role, "s3-role", false, "take keys from the AWS role of this machine, container or pod")
 }
 
@@ -125,6 +127,8 @@ type etcdFlags struct {
 
 func (f *etcdFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.addrs, "etcd", "client addresses of all etcd members")
+	// It reaches an existing etcd that has no TLS. It is off because the log, with its readers and tokens' hashes, then travels in the clear. Turn
+	// it on only for such an etcd, on a network that you trust. No gain in speed was measured. journal/processes.md has the reasons for TLS.
 	flags.BoolVar(&f.plain, "etcd-plain", false, "for an existing etcd that has no TLS")
 	flags.StringVar(&f.caFile, "etcd-ca-file", "", "for an existing etcd: the PEM `file` of its authority")
 	flags.StringVar(&f.certFile, "etcd-cert-file", "", "for an existing etcd: the PEM `file` of a client certificate")

@@ -42,6 +42,8 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	dir, flags := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
+	// It finds races inside real processes. It is off because they then run slower; by how much wasn't measured.
+	// Turn it on after a change to concurrent code. No journal entry covers it.
 	if os.Getenv("SPUR_TEST_RACE") != "" {
 		dir += "-race"
 		flags = append(flags, "-race")
