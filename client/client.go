@@ -99,6 +99,8 @@ type request struct {
 	once bool
 	// proof names a header of Spur's own, for an answer whose body could be anyone's.
 	proof string
+	// unbounded marks a call on which the server may work in silence for any time.
+	unbounded bool
 	// watchdog, if set, ends a call whose server has fallen silent.
 	watchdog *watchdog
 }
@@ -218,8 +220,12 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	if c.token != "" {
 		out.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	send := c.roundTrip
+	if req.unbounded {
+		send = c.http.Do
+	}
 	req.watchdog.awaitStart()
-	resp, err := c.http.Do(out)
+	resp, err := send(out)
 	req.watchdog.awaitEnd()
 	if err != nil {
 		return nil, 0, err

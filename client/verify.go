@@ -9,7 +9,7 @@ import (
 
 // Verify compares every repository's stored tree with what the shards hold, at one snapshot.
 func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
-	return call[api.VerifyReport](ctx, c, request{method: http.MethodPost, path: "verify"}, nil)
+	return call[api.VerifyReport](ctx, c, request{method: http.MethodPost, path: "verify", unbounded: true}, nil)
 }
 
 // VerifyInParts is Verify for a large cluster. It calls progress every few seconds with the totals so far.

@@ -205,6 +205,11 @@ func (h *mockHost) rename(name, to string) {
 
 func (h *mockHost) remove(name string) {
 	require.NoError(h.t, os.RemoveAll(h.folder(name)))
+	h.unlist(name)
+}
+
+// unlist hides a repository from the token. Git still has it.
+func (h *mockHost) unlist(name string) {
 	h.repos = slices.DeleteFunc(h.repos, func(r *mockRepo) bool { return r.name == name })
 }
 

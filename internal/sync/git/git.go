@@ -10,10 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -123,42 +121,6 @@ func (r Repo) Head(ctx context.Context) (string, error) {
 	}
 	branch, err := DefaultBranch(branches)
 	return branches[branch], err
-}
-
-// CheckRefs finds the damage that git passes over as if those branches had never been there.
-func (r Repo) CheckRefs(ctx context.Context) error {
-	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
-	if err != nil {
-		return err
-	}
-	// Git always begins this file with a header. A crash or a full disk leaves it empty.
-	packed := filepath.Join(common, "packed-refs")
-	if info, err := os.Stat(packed); err == nil && info.Size() == 0 {
-		return &Error{"refs", packed + " is empty, so branches have been lost; restore it, or remove it if there were none"}
-	}
-	branches := filepath.Join(common, "refs", "heads") + string(filepath.Separator)
-	return filepath.WalkDir(filepath.Join(common, "refs"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && strings.HasPrefix(path, branches) && !strings.HasSuffix(path, ".lock") {
-			err = checkRef(path)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return &Error{"refs", err.Error()}
-		}
-		return nil
-	})
-}
-
-// checkRef reads a branch's own file, which git always replaces whole.
-func checkRef(path string) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	target := strings.TrimSpace(string(content))
-	if strings.HasPrefix(target, "ref:") || (IsID(target) && strings.Trim(target, "0") != "") {
-		return nil
-	}
-	return fmt.Errorf("%s names no commit, so that branch has been lost; restore it, or remove it", path)
 }
 
 // HasCommit reports whether the repository holds a commit. Any string may be asked about.

@@ -1,11 +1,13 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -61,6 +63,8 @@ type follower struct {
 	FollowConfig
 	// known is by path.
 	known map[string]*followed
+	// split are the paths of the folders that have held repositories. One isn't taken whole while they are away.
+	split map[string]bool
 	// askedAt is when the server was last asked what it has, and folders are the places that it then had as plain folders.
 	askedAt time.Time
 	folders map[string]bool
@@ -81,9 +85,9 @@ func (f *follower) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.known = map[string]*followed{}
+	f.known, f.split = map[string]*followed{}, map[string]bool{}
 	f.compare(ctx)
-	f.first(ctx, f.withWholeFolders(found))
+	f.first(ctx, f.withKnownFolders(found))
 	return nil
 }
 
@@ -159,23 +163,55 @@ func (f *follower) compare(ctx context.Context) {
 	}
 }
 
-// withWholeFolders goes on following a plain folder under which a repository has appeared, such as a build's dependency.
-func (f *follower) withWholeFolders(found Found) Found {
+// withKnownFolders goes on following each plain folder that has a repository, as git repositories come and go around it.
+func (f *follower) withKnownFolders(found Found) Found {
 	for _, holder := range found.holders {
-		state := f.known[holder.Path]
-		if f.folders[holder.Origin.Place] || (state != nil && !state.source.IsGit()) {
-			found.keepWhole(holder)
+		if f.isKnownFolder(holder) {
+			found.keepWhole(holder, f.isKnownFolder) // A repository has appeared under it, such as a build's dependency.
+		} else {
+			f.split[holder.Path] = true
 		}
 	}
+	found.Sources = append(found.Sources, f.innerFolders(found.Sources)...)
 	return found
+}
+
+func (f *follower) isKnownFolder(source *Source) bool {
+	state := f.known[source.Path]
+	return f.folders[source.Origin.Place] || (state != nil && !state.source.IsGit())
+}
+
+// innerFolders returns the server's plain folders that lie within those of sources. They once lay beside a repository.
+func (f *follower) innerFolders(sources []*Source) (inner []*Source) {
+	byPlace := map[string]*Source{}
+	for _, source := range sources {
+		byPlace[source.Origin.Place] = source
+	}
+	for place := range f.folders {
+		above := place
+		for byPlace[above] == nil && strings.Contains(above, "/") {
+			above = above[:strings.LastIndex(above, "/")]
+		}
+		outer, below := byPlace[above], strings.TrimPrefix(FolderOf(place), FolderOf(above))
+		if above == place || outer == nil || outer.IsGit() || strings.Contains(below, "/.") {
+			continue
+		}
+		root := cmp.Or(outer.tree.(*folder).foundUnder, outer.Path)
+		for _, source := range openUnder(root, []string{filepath.Join(outer.Path, below)}) {
+			if !source.IsGit() && source.Origin.Place == place {
+				inner = append(inner, source)
+			}
+		}
+	}
+	return inner
 }
 
 // changed returns the sources that need a push.
 func (f *follower) changed(ctx context.Context) []*Source {
 	f.compare(ctx)
-	found, _ := Discover(readable(f.Paths)) // A path that can't be read now may be back for the next pass.
+	found, _ := discover(readable(f.Paths), f.split) // A path that can't be read now may be back for the next pass.
 	var changed []*Source
-	for _, source := range f.withWholeFolders(found).Sources {
+	for _, source := range f.withKnownFolders(found).Sources {
 		state := f.known[source.Path]
 		if state == nil || !state.source.isReadAs(source) {
 			f.known[source.Path] = &followed{source: source}

@@ -77,3 +77,28 @@ func TestAnothersPushIsPutRight(t *testing.T) {
 	look()
 	require.Equal(t, pushtest.Files{"a": "main"}, s.Files("o/r"))
 }
+
+func TestPlainFoldersAreStillFollowedWhileTheRepositoryBesideThemIsAway(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := pushtest.NewServer(t)
+		src := pushtest.Folder(t, filepath.Join(t.TempDir(), "home/src"), pushtest.Files{"notes/a": "first"})
+		clone := func() { pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"}) }
+		clone()
+		look := startFollower(t, s, src.Path)
+		follows := func(content string) {
+			src.Write(pushtest.Files{"notes/a": content})
+			if restarts {
+				look = startFollower(t, s, src.Path)
+			}
+			look()
+			require.Equal(t, pushtest.Files{"a": content}, s.Files("src/notes"), "restarts: %v", restarts)
+		}
+		require.NoError(t, os.RemoveAll(src.Join("tool")))
+		follows("while it is away")
+		clone()
+		follows("once it is back")
+		if !restarts {
+			require.Nil(t, s.Files("home/src"))
+		}
+	}
+}

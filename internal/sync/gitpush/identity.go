@@ -125,6 +125,12 @@ func LastCommit(repo *api.Repo) string {
 	return ""
 }
 
+// HasLostItsCommit reports a repository that an earlier release of `spur sync` emptied, with no note of what it held.
+func HasLostItsCommit(repo *api.Repo) bool {
+	origin := ParseOrigin(repo.Source)
+	return repo.AcknowledgedCommit == noCommit && origin.Held == "" && origin.Sync != "" && origin.Runner == ""
+}
+
 // IsBlank reports a repository that has no files to lose.
 func IsBlank(repo *api.Repo) bool {
 	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == noCommit

@@ -115,14 +115,23 @@ func (o Origin) HasOtherID(other Origin) bool {
 
 // LocalPlace names the folder at an absolute path, the same through any link.
 func LocalPlace(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		path = resolved
-	}
+	path = resolve(path)
 	if filepath.Base(path) == ".git" {
 		path = filepath.Dir(path)
 	}
 	machine, _ := os.Hostname() // Without one, the path still tells folders apart.
 	return "file://" + shorten(url.PathEscape(machine), maxHost) + shorten(escapePath(path), maxPlace-maxHost)
+}
+
+// resolve follows the links in as much of a path as exists.
+func resolve(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if above := filepath.Dir(path); above != path {
+		return filepath.Join(resolve(above), filepath.Base(path))
+	}
+	return path
 }
 
 // RemotePlace names a repository on a git host, the same by any protocol.

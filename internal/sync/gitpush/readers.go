@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 )
@@ -48,12 +49,27 @@ func (p *pusher) errNotAdopted(repo *api.Repo) error {
 func (p *pusher) checkHistory(ctx context.Context, repo *api.Repo) error {
 	local, isGit := p.source.tree.(gitTree)
 	last := LastCommit(repo)
-	if !isGit || last == "" || p.source.TakeOver || p.options.Base != nil {
+	if !isGit || (last == "" && !HasLostItsCommit(repo)) || p.source.TakeOver || p.options.Base != nil {
 		return nil
 	}
 	if local.repo.HasCommit(ctx, last) || local.repo.IsShallow(ctx) {
 		return nil
 	}
+	return p.refuseIfRead(ctx, repo)
+}
+
+// checkFormerFolder refuses a git repository that has taken the path of a plain folder that anyone
+// can read. After `git init` in the folder itself, the files are still there.
+func (p *pusher) checkFormerFolder(ctx context.Context, repo *api.Repo) error {
+	wasFolder := strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix)
+	if !wasFolder || !p.source.IsGit() || p.source.TakeOver || p.source.Holds(ctx, p.client, repo) {
+		return nil
+	}
+	return p.refuseIfRead(ctx, repo)
+}
+
+// refuseIfRead is for a source that may be another repository. It lets that pass if no one would gain.
+func (p *pusher) refuseIfRead(ctx context.Context, repo *api.Repo) error {
 	hasReaders, err := p.mayHaveReaders(ctx, repo)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package gitpush_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,41 @@ func TestABrokenBranchIsNotPassedOver(t *testing.T) {
 		require.ErrorContains(t, err, "refs/heads/main")
 		require.Equal(t, files{"a": "1"}, s.Files("o/r"))
 	}
+}
+
+// pushWithPackedRefs pushes a repository with two branches, after damage to its packed-refs. A bare one keeps no logs.
+func pushWithPackedRefs(t *testing.T, bare bool, damage func(string) string) error {
+	s, repo := pushed(t)
+	repo.Git("branch", "embargo")
+	repo.Commit(files{"a": "2"})
+	repo.Git("tag", "--annotate", "--message=First", "v1")
+	repo.Git("pack-refs", "--all")
+	if bare {
+		require.NoError(t, os.RemoveAll(repo.Join(".git/logs")))
+	}
+	packed, err := os.ReadFile(repo.Join(".git/packed-refs"))
+	require.NoError(t, err)
+	repo.Write(files{".git/packed-refs": damage(string(packed))})
+	_, err = tryPush(t, s, "o/r", repo.Path, gitpush.Options{})
+	return err
+}
+
+func cutBeforeMain(packed string) string {
+	before, _, _ := strings.Cut(packed, "embargo\n")
+	return before + "embargo\n"
+}
+
+func TestADamagedPackedRefsGivesNoOtherBranch(t *testing.T) {
+	require.ErrorContains(t, pushWithPackedRefs(t, false, cutBeforeMain), "refs/heads/main has been lost")
+	for _, name := range []string{"sefs/heads/main", "refs/geads/main", "refs/xeads/main"} {
+		err := pushWithPackedRefs(t, true, strings.NewReplacer("refs/heads/main", name).Replace)
+		require.ErrorContains(t, err, "packed-refs is damaged")
+	}
+}
+
+func TestABareRepositoryWhosePackedRefsIsCutGivesNoOtherBranch(t *testing.T) {
+	knownbug.Expect(t, "a bare repository whose packed-refs has lost whole lines looks like one whose default branch was deleted")
+	require.Error(t, pushWithPackedRefs(t, true, cutBeforeMain))
 }
 
 // audiences are the ways in which others than the admin may read o/r.
@@ -137,4 +173,24 @@ func TestAHookFindsItsRepositoryAfterARename(t *testing.T) {
 	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
 	s.PushOnly = true
 	require.Equal(t, []string{"o/renamed"}, pushUnnamed(t, s, repo.Path))
+}
+
+func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {
+	for name, open := range audiences {
+		s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"guide": "1"})
+		pushUnnamed(t, s, dir.Path)
+		open(s)
+		require.NoError(t, os.RemoveAll(dir.Path))
+		pushtest.Init(t, dir.Path)
+		require.Equal(t, refused, pushUnnamed(t, s, dir.Path), "%s, while it is empty", name)
+		dir.Commit(files{"secret": "2"})
+		require.Equal(t, refused, pushUnnamed(t, s, dir.Path), name)
+		require.Equal(t, files{"guide": "1"}, s.Files("o/r"), name)
+	}
+
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"guide": "1"})
+	pushUnnamed(t, s, dir.Path)
+	s.Share("o/r")
+	pushtest.Init(t, dir.Path).Commit(files{"guide": "2"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "git init in the folder itself")
 }

@@ -94,7 +94,10 @@ func (f *Found) LooseNotice() string {
 
 // Discover opens each path as one source or, if git repositories lie under it, as those and the
 // plain folders beside them, each named by its path from there. Hidden plain folders are passed over.
-func Discover(paths []string) (Found, error) {
+func Discover(paths []string) (Found, error) { return discover(paths, nil) }
+
+// discover takes the folders of split as if a repository lay under each.
+func discover(paths []string, split map[string]bool) (Found, error) {
 	var found Found
 	for _, path := range paths {
 		root, err := Open(path)
@@ -105,11 +108,11 @@ func Discover(paths []string) (Found, error) {
 			found.Sources = append(found.Sources, root)
 			continue
 		}
-		inside, err := search(root.Path)
+		inside, err := search(root.Path, split)
 		if err != nil {
 			return Found{}, err
 		}
-		if inside.repos == 0 {
+		if inside.repos == 0 && !split[root.Path] {
 			found.Sources = append(found.Sources, root)
 			continue
 		}
@@ -140,10 +143,10 @@ func openUnder(root string, paths []string) (sources []*Source) {
 	return sources
 }
 
-// keepWhole makes a holder a source, in place of the plain folders under it.
-func (f *Found) keepWhole(holder *Source) {
+// keepWhole makes a holder a source, in place of the plain folders under it that have no repository of their own.
+func (f *Found) keepWhole(holder *Source, hasOwn func(*Source) bool) {
 	isInside := func(path string) bool { return strings.HasPrefix(path, holder.Path+string(filepath.Separator)) }
-	f.Sources = slices.DeleteFunc(f.Sources, func(s *Source) bool { return !s.IsGit() && isInside(s.Path) })
+	f.Sources = slices.DeleteFunc(f.Sources, func(s *Source) bool { return !s.IsGit() && isInside(s.Path) && !hasOwn(s) })
 	f.Loose = slices.DeleteFunc(f.Loose, isInside)
 	holder.tree.(*folder).hasRepos = true
 	f.Sources = append(f.Sources, holder)
@@ -160,7 +163,7 @@ type contents struct {
 	empty   bool
 }
 
-func search(dir string) (contents, error) {
+func search(dir string, split map[string]bool) (contents, error) {
 	children, err := os.ReadDir(dir)
 	if err != nil {
 		return contents{}, err
@@ -177,18 +180,18 @@ func search(dir string) (contents, error) {
 		case !child.IsDir():
 			found.loose = append(found.loose, path)
 		case !isSpurData(path):
-			found.addFolder(path)
+			found.addFolder(path, split)
 		}
 	}
 	return found, nil
 }
 
-func (c *contents) addFolder(path string) {
-	inside, err := search(path)
+func (c *contents) addFolder(path string, split map[string]bool) {
+	inside, err := search(path, split)
 	switch {
 	case inside.empty:
 		// An empty folder is a repository only if the user names it.
-	case err != nil || inside.repos == 0:
+	case err != nil || (inside.repos == 0 && !split[path]):
 		// If it can't be read, its push will say so, and spare the others.
 		c.paths = append(c.paths, path)
 	default:

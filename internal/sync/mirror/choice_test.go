@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -143,4 +144,43 @@ func TestWhatMayNotBeDeletedStillTurnsPrivate(t *testing.T) {
 	w.closeHost()
 	require.Error(t, w.once())
 	require.False(t, w.isPublic("o/r"))
+}
+
+// editRecords changes the fields of each record.
+func (w *world) editRecords(edit func(fields map[string]any)) {
+	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
+	require.NoError(w.t, err)
+	for _, path := range records {
+		var fields map[string]any
+		text, err := os.ReadFile(path)
+		require.NoError(w.t, err)
+		require.NoError(w.t, json.Unmarshal(text, &fields))
+		edit(fields)
+		text, err = json.Marshal(fields)
+		require.NoError(w.t, err)
+		require.NoError(w.t, os.WriteFile(path, text, 0o600))
+	}
+}
+
+func TestARemoteWhoseURLIsNotRecordedStillTurnsPrivate(t *testing.T) {
+	for records, age := range map[string]func(*world){
+		"lost": (*world).loseCache,
+		"of format 2": func(w *world) {
+			w.editRecords(func(fields map[string]any) { fields["format"], fields["url"] = 2, "" })
+		},
+	} {
+		for fault, lines := range map[string][]string{"a bad line": {"o/stays", "o/leaves", "o/s not a name"}, "too many have left": {"o/stays"}} {
+			t.Run(fault+", with records "+records, func(t *testing.T) {
+				w := withTwo(t)
+				w.config.MaxDelete = 0
+				age(w)
+				w.list(lines...)
+				require.Error(t, w.once())
+				require.True(t, w.isPublic("o/leaves"), "it is still open")
+				w.closeHost()
+				require.Error(t, w.once())
+				require.False(t, w.isPublic("o/leaves"))
+			})
+		}
+	}
 }

@@ -31,6 +31,8 @@ type entry struct {
 type comparison struct {
 	*Mirror
 	entries []*entry
+	// unlisted are the plan's.
+	unlisted []*record
 	// targetOf is by record, and byPlace by the keys of placeKeys.
 	targetOf map[*record]target
 	byPlace  map[string][]target
@@ -45,21 +47,21 @@ type comparison struct {
 // compare makes the records agree with the server, and reports whether that changed any.
 func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) {
 	c := newComparison(m, p)
+	private := map[string]string{}
 	for repo, err := range m.config.Client.Repos(ctx) {
 		if err != nil {
 			return false, fmt.Errorf("can't list the server's repositories: %w", err)
 		}
 		c.add(repo)
+		if last := gitpush.LastCommit(&repo); !repo.Public && last != "" && m.config.Public {
+			private[last] = repo.Name
+		}
 	}
 	runners := c.ownRunners()
-	private := map[string]string{}
 	for _, e := range c.entries {
 		from := m.sourceOf(e.origin)
 		if !runners[e.origin.Sync+e.origin.Runner] {
 			from = nil
-		}
-		if last := gitpush.LastCommit(&e.Repo); !e.Public && last != "" && (from != nil || e.record != nil) {
-			private[last] = e.Name
 		}
 		err = errors.Join(err, c.mend(ctx, e, from))
 	}
@@ -72,7 +74,7 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 
 func newComparison(m *Mirror, p *plan) *comparison {
 	c := &comparison{
-		Mirror:   m,
+		Mirror: m, unlisted: p.unlisted,
 		targetOf: p.targetOf, byPlace: map[string][]target{}, byName: map[string][]*record{}, found: map[*record]bool{},
 	}
 	for _, t := range p.targets {
@@ -170,7 +172,7 @@ func (c *comparison) ownRunners() map[string]bool {
 // mend gives a repository a record, if it should have one. from is the source that pushed it, or nil if none of this mirror's did.
 func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	if e.record != nil {
-		return c.reviveDeparture(e)
+		return c.reviveDeparture(ctx, e)
 	}
 	wants := func(t target) bool { return !c.found[t.record] && t.mayHave(e.origin, from != nil) }
 	if from == nil && !slices.ContainsFunc(e.targets, wants) {
@@ -181,13 +183,6 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	if err != nil || now == nil || now.Source != e.Source {
 		return err
 	}
-	// The line of a list that gives this name has had another URL.
-	for _, r := range c.byName[strings.ToLower(e.Name)] {
-		if t := c.targetOf[r]; t.named && from != nil && !c.found[r] {
-			c.found[r] = true
-			return r.update(func(s *state) { s.Name, s.Replaces = e.Name, e.origin.Place })
-		}
-	}
 	if i := slices.IndexFunc(e.targets, wants); i >= 0 {
 		t := e.targets[i]
 		c.found[t.record], c.mended = true, true
@@ -195,6 +190,17 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	}
 	if from == nil {
 		return nil
+	}
+	if r := c.departedRecord(e); r != nil {
+		e.record, c.found[r] = r, true
+		if err := r.update(func(s *state) { s.Name = e.Name }); err != nil {
+			return err
+		}
+		return c.reviveDeparture(ctx, e)
+	}
+	if r := c.lineWithNewURL(e); r != nil {
+		c.found[r] = true
+		return r.update(func(s *state) { s.Name, s.Replaces = e.Name, e.origin.Place })
 	}
 	// It is a second copy, which was made under the old name before its rename was known.
 	if i := slices.IndexFunc(e.targets, func(t target) bool { return !t.named }); i >= 0 {
@@ -204,11 +210,42 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	return c.recallDeparture(ctx, e, from)
 }
 
+// departedRecord returns the record of a repository that has left its source, and that the admin has renamed since. It may be nil.
+func (c *comparison) departedRecord(e *entry) *record {
+	for _, r := range c.unlisted {
+		if s := r.get(); !c.found[r] && s.Name != "" && e.origin.IsSame(s.origin()) {
+			return r
+		}
+	}
+	return nil
+}
+
+// lineWithNewURL returns the record of the line that gives the repository's name, if the user has changed its URL. It may be nil.
+// The admin may have renamed the repository to that name instead, so every sign of that rules the line out.
+func (c *comparison) lineWithNewURL(e *entry) *record {
+	if len(e.targets) > 0 {
+		return nil // Its own URL is still listed.
+	}
+	for _, r := range c.byName[strings.ToLower(e.Name)] {
+		t, s := c.targetOf[r], r.get()
+		if !t.named || c.found[r] {
+			continue
+		}
+		isRestored := s.Replaced == e.origin.Place
+		isUnknown := s.Name == "" && !gitpush.IsBlank(&e.Repo)
+		hasItsOwn := slices.ContainsFunc(c.entries, func(other *entry) bool { return other.origin.MayBe(t.place()) })
+		if (isRestored || isUnknown) && !hasItsOwn {
+			return r
+		}
+	}
+	return nil
+}
+
 // mayHave reports whether a repository is the target's, if the server has none under the target's name. isOwn says that this mirror pushed it.
 func (t target) mayHave(origin gitpush.Origin, isOwn bool) bool {
 	s := t.record.get()
 	switch {
-	case s.Name == "" && t.named:
+	case s.Name == "" && (t.takeOver || (t.named && !isOwn)):
 		return false // The user has asked for another name.
 	case isOwn:
 		return origin.MayBe(t.place())
@@ -222,6 +259,8 @@ func (m *Mirror) pointAt(t target, r *record, repo api.Repo) error {
 	origin := gitpush.ParseOrigin(repo.Source)
 	if was := r.get().Name; was != "" {
 		m.config.Log.Info("follows its new name", "repo", repo.Name, "was", was)
+	} else if t.named {
+		m.config.Log.Warn("keeps the name that it has on the server; 'spur repo rename' gives it another", "repo", repo.Name, "listed as", t.name)
 	}
 	return r.update(func(s *state) {
 		s.Name, s.Place = repo.Name, origin.Place
@@ -259,11 +298,25 @@ func (s *step) followRename(ctx context.Context) (*api.Repo, error) {
 }
 
 // reviveDeparture has a repository withdrawn again, if it has left and the server has it all the same.
-func (c *comparison) reviveDeparture(e *entry) error {
-	if _, isListed := c.targetOf[e.record]; isListed || !c.isOwn(e.origin) || gitpush.IsBlank(&e.Repo) {
+func (c *comparison) reviveDeparture(ctx context.Context, e *entry) error {
+	if _, isListed := c.targetOf[e.record]; isListed || !c.isOwn(e.origin) {
 		return nil
 	}
+	if gitpush.IsBlank(&e.Repo) {
+		return c.noteHeld(ctx, e)
+	}
 	return e.record.update(func(s *state) { s.Place, s.Pushed, s.Left = e.origin.Place, true, false })
+}
+
+// noteHeld tells the server the last commit of a repository that an earlier release emptied, so that every pusher can ask for it.
+func (c *comparison) noteHeld(ctx context.Context, e *entry) error {
+	s := e.record.get()
+	if !gitpush.HasLostItsCommit(&e.Repo) || !s.Left || strings.Trim(s.Commit, "0") == "" {
+		return nil
+	}
+	origin := e.origin
+	origin.Held = s.Commit
+	return c.change(ctx, &e.Repo, e.Public, origin.String())
 }
 
 // recallDeparture makes the record of a repository that a source has pushed, and no longer has.
@@ -280,7 +333,7 @@ func (c *comparison) recallDeparture(ctx context.Context, e *entry, from *source
 		return errors.Join(err, fmt.Errorf("%s came from %s, which no longer has it, so it is now private; if nothing mirrors it, remove it with 'spur repo delete'", e.Name, from.label))
 	}
 	c.mended = true
-	left := state{Key: e.origin.Place, Path: from.pathOf(e.origin.Place)}
+	left := state{Key: e.origin.Place, URL: urlOf(e.origin.Place), Path: from.pathOf(e.origin.Place)}
 	switch {
 	case e.origin.HostID != "":
 		left.Key = listedKey(e.origin.Place, e.origin.HostID)

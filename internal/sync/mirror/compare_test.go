@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // withTwo has mirrored o/stays and o/leaves with --public.
@@ -241,4 +242,87 @@ func TestItsOwnClonesAreNotMirrored(t *testing.T) {
 		names = append(names, repo.Name)
 	}
 	require.Equal(t, []string{"o/r", "p/local"}, names)
+}
+
+func TestARenameToALinesNameGivesItNoReaders(t *testing.T) {
+	renameAside := func(w *world) { w.spur.Patch("o/api", api.RepoPatch{Name: new("o/legacy")}) }
+	deleteIt := func(w *world) { require.NoError(w.t, w.spur.Client.DeleteRepo(w.t.Context(), "o/api")) }
+	unlist := func(w *world) { w.list("o/api o/api") }
+	for name, steps := range map[string][]func(*world){
+		"renamed":                       {renameAside},
+		"deleted":                       {deleteIt},
+		"renamed, no records":           {renameAside, (*world).loseCache},
+		"deleted, no records":           {deleteIt, (*world).loseCache},
+		"deleted, unlisted":             {deleteIt, unlist},
+		"renamed, unlisted, no records": {renameAside, unlist, (*world).loseCache},
+		"emptied, deleted, no records":  {unlist, (*world).pass, deleteIt, (*world).loseCache},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.repo("o/api", files{"a": "secret"})
+			w.repo("o/next", files{"a": "ann's"})
+			w.list("o/api o/api", "o/next")
+			w.pass()
+			w.spur.Share("o/next")
+			for _, step := range steps {
+				step(w)
+			}
+			w.spur.Patch("o/next", api.RepoPatch{Name: new("o/api")})
+			for range 2 {
+				_ = w.once() // A line whose name is taken is refused.
+				require.NotEqual(t, "secret", w.spur.Files("o/api")["a"])
+			}
+		})
+	}
+}
+
+func TestALineKeepsItsNewURL(t *testing.T) {
+	w := newWorld(t)
+	for _, name := range []string{"first", "second", "third"} {
+		w.repo("o/"+name, files{"a": name})
+	}
+	w.list("o/first o/r")
+	w.pass()
+	w.spur.Share("o/r")
+	restore := w.spur.Backup()
+	w.list("o/second o/r")
+	w.pass()
+	restore()
+	w.syncsTo("o/r", files{"a": "second"})
+	w.loseCache()
+	w.list("o/third o/r")
+	w.syncsTo("o/r", files{"a": "third"})
+}
+
+func TestANamedLineFollowsARenameWithoutItsRecord(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.list("o/r o/named")
+	w.pass()
+	w.spur.Patch("o/named", api.RepoPatch{Name: new("o/renamed")})
+	w.loseCache()
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/renamed", files{"a": "2"})
+	require.Nil(t, w.spur.Files("o/named"))
+}
+
+func TestWhatIsRenamedWhileAwayReturnsUnderOneName(t *testing.T) {
+	w := withTwo(t)
+	w.spur.Share("o/leaves")
+	w.list("o/stays")
+	w.pass()
+	w.spur.Patch("o/leaves", api.RepoPatch{Name: new("o/renamed")})
+	w.pass()
+	w.list("o/stays", "o/leaves")
+	w.syncsTo("o/renamed", files{"b": "2"})
+	require.Nil(t, w.spur.Files("o/leaves"))
+}
+
+func TestWhatTheAdminDeletedStaysPrivateWithoutItsRecord(t *testing.T) {
+	knownbug.Expect(t, "once its records are lost, sync --public takes a repository that the admin has deleted for a new one")
+	w := withTwo(t)
+	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/leaves"))
+	w.loseCache()
+	w.pass()
+	require.False(t, w.isPublic("o/leaves"))
 }

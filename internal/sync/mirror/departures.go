@@ -82,6 +82,9 @@ func (m *Mirror) withdraw(ctx context.Context, r *record) error {
 	switch {
 	case repo == nil || !m.pushed(s, repo):
 	case m.hasOwnSettings(s, repo):
+		if err := m.giveSource(ctx, r, repo); err != nil {
+			return err
+		}
 		if err := gitpush.Empty(ctx, m.config.Client, repo, m.config.Wait); err != nil {
 			return err
 		}
@@ -96,6 +99,23 @@ func (m *Mirror) withdraw(ctx context.Context, r *record) error {
 	}
 	// The record stays, so that --public doesn't apply to its return.
 	return errors.Join(r.update(func(s *state) { s.Left = true }), os.RemoveAll(r.cloneDir()))
+}
+
+// giveSource writes the source of a repository that was pushed before the server kept any. Without one, whatever came next could take it.
+func (m *Mirror) giveSource(ctx context.Context, r *record, repo *api.Repo) error {
+	i := slices.IndexFunc(m.sources, func(from *source) bool { return from.dir == filepath.Dir(r.path) })
+	if repo.Source != "" || i < 0 {
+		return nil
+	}
+	s := r.get()
+	origin := gitpush.Origin{Place: cmp.Or(s.Key, "unknown"), Sync: m.sources[i].id, Runner: *m.sources[i].runner.Load()}
+	if strings.HasPrefix(s.Key, "/") {
+		origin.Place = gitpush.LocalPlace(s.Key)
+	}
+	if err := r.update(func(s *state) { s.Place = origin.Place }); err != nil {
+		return err
+	}
+	return m.change(ctx, repo, repo.Public, origin.String())
 }
 
 // pushed reports whether the server's repository is still the one that this mirror pushed.

@@ -60,7 +60,7 @@ type Mirror struct {
 	records ledger
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
-	// privateCommits has the names of its private repositories, by their commits, as of the last comparison.
+	// privateCommits has the names of the server's private repositories, whoever pushed them, by their commits, as of the last comparison.
 	privateCommits atomic.Pointer[map[string]string]
 	// cluster is the server's id, once it is known, and neighbours is readNeighbours.
 	cluster    atomic.Pointer[string]
@@ -283,6 +283,9 @@ func (m *Mirror) replan() ([]job, error) {
 			return nil, err
 		}
 		p = m.plan.Load()
+	}
+	if err := m.noteSharedListings(p); err != nil {
+		return nil, err
 	}
 	gone, err := m.departures(p)
 	if org := m.emptyOrg(); org != nil {

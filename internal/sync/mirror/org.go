@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,9 +34,36 @@ func (t target) created() int64 {
 	return t.listed.Created
 }
 
+// onHost is what an organisation's listing says of the target, whichever source it comes from. It may be nil.
+func (t target) onHost() *listing { return cmp.Or(t.listed, t.alsoListed) }
+
 // listedOrigin is the origin of a target that its host has listed.
 func (t target) listedOrigin() gitpush.Origin {
-	return gitpush.Origin{Place: t.remote.key(), HostID: t.listed.id(), Created: t.listed.Created}
+	return gitpush.Origin{Place: t.remote.key(), HostID: t.onHost().id(), Created: t.onHost().Created}
+}
+
+// shareListings makes what an organisation's listing says of a place count for every URL of that place.
+func shareListings(targets []target) {
+	byPlace := map[string]*listing{}
+	for _, t := range targets {
+		if t.listed != nil && byPlace[t.remote.key()] == nil {
+			byPlace[t.remote.key()] = t.listed
+		}
+	}
+	for i, t := range targets {
+		if t.listed == nil && t.remote.host != "" {
+			targets[i].alsoListed = byPlace[t.remote.key()]
+		}
+	}
+}
+
+// covers reports whether the source is an organisation under whose path a place lies.
+func (s *source) covers(place string) bool {
+	if s.org == nil {
+		return false
+	}
+	page, err := parseRemote(s.label)
+	return err == nil && strings.HasPrefix(strings.ToLower(place), strings.ToLower(page.key())+"/")
 }
 
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
@@ -86,9 +114,7 @@ func (m *Mirror) awaitsListing(r *record) bool {
 			return false
 		}
 		// A repository that has moved here from another organisation keeps its record in that one's folder.
-		page, err := parseRemote(s.label)
-		movedHere := err == nil && strings.HasPrefix(strings.ToLower(r.get().Place), strings.ToLower(page.key())+"/")
-		return movedHere || filepath.Dir(r.path) == s.dir
+		return s.covers(r.get().Place) || filepath.Dir(r.path) == s.dir
 	})
 }
 
@@ -101,6 +127,28 @@ func noteListings(p *plan) error {
 				s.HostID, s.Host.ID = t.listed.id(), t.listed.id()
 				s.Host.noteVisibility(t.listed.Private)
 			}))
+		}
+	}
+	return err
+}
+
+// noteSharedListings saves the host's word on each URL that lies in a mirrored organisation. One that the listing lacks
+// counts as private if it is reached by ssh, since nothing else can tell that it has closed.
+func (m *Mirror) noteSharedListings(p *plan) error {
+	listed := map[string]*listing{}
+	for _, t := range p.targets {
+		if t.listed != nil {
+			listed[strings.ToLower(t.remote.key())] = t.listed
+		}
+	}
+	var err error
+	for _, t := range p.targets {
+		isCovered := func(s *source) bool { return s.listingError == nil && s.covers(t.remote.key()) }
+		if t.listed != nil || !slices.ContainsFunc(m.sources, isCovered) {
+			continue
+		}
+		if l := listed[strings.ToLower(t.remote.key())]; l != nil || t.remote.isSSH() {
+			err = errors.Join(err, t.record.update(func(s *state) { s.Host.noteVisibility(l == nil || l.Private) }))
 		}
 	}
 	return err
@@ -152,11 +200,12 @@ func (s *step) confirmListing(ctx context.Context) error {
 	if isNew || isUnchanged {
 		return nil
 	}
-	now, err := s.listed.org.Get(ctx, s.listed.Path)
+	listed := s.onHost()
+	now, err := listed.org.Get(ctx, listed.Path)
 	if err != nil {
 		return err
 	}
-	if now.ID != s.listed.ID || now.Created != s.listed.Created {
+	if now.ID != listed.ID || now.Created != listed.Created {
 		return errors.New("another repository has taken its path since the last listing")
 	}
 	return s.record.update(func(state *state) { state.Host.noteVisibility(now.Private) })

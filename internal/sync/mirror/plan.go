@@ -64,6 +64,7 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 	for _, r := range records.all() {
 		byKey[r.get().Key] = append(byKey[r.get().Key], r)
 	}
+	shareListings(listed)
 	p := &plan{}
 	taken := map[*record]bool{}
 	var fresh []target

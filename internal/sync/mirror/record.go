@@ -48,8 +48,9 @@ type state struct {
 	Pushed bool `json:"pushed,omitzero"`
 	// Adopt says that it was pushed before the server kept sources.
 	Adopt bool `json:"adopt,omitzero"`
-	// Replaces is the place that its line in the list had before.
+	// Replaces is the place that its line in the list had before. After the first push it is Replaced, which a restore may bring back.
 	Replaces string `json:"replaces,omitempty"`
+	Replaced string `json:"replaced,omitempty"`
 	// HostID is set for a repository of an organisation, and ListedAs is the name that its path last gave it.
 	HostID   string `json:"host_id,omitempty"`
 	ListedAs string `json:"listed_as,omitempty"`
@@ -57,7 +58,7 @@ type state struct {
 	HostCreated int64 `json:"host_created,omitzero"`
 	// IDReused says that the host has given its id to another repository.
 	IDReused bool `json:"id_reused,omitzero"`
-	// Access is who could fetch its remote at the last try, and URL is that remote's, without a login.
+	// Access is who could fetch its remote at the last try, and URL is that remote's, without a login. It may lack its scheme.
 	URL    string       `json:"url,omitempty"`
 	Access forge.Access `json:"access,omitempty"`
 	// Closed is about the last time that Access ceased to be anyone.
@@ -98,7 +99,7 @@ type hostNews struct {
 
 // record is a state and its file. It is safe for concurrent use.
 type record struct {
-	// path lacks the suffix.
+	// path lacks the suffix. It is empty if the record isn't to be saved.
 	path string
 	// absent says that the server's list had neither its repository nor one that it may have been renamed to.
 	absent atomic.Bool
@@ -187,7 +188,7 @@ func (r *record) settle(heard int, change func(*hostNews)) error {
 func (r *record) updateLocked(change func(*state)) error {
 	before := r.state
 	change(&r.state)
-	if r.state == before {
+	if r.state == before || r.path == "" {
 		return nil
 	}
 	text, err := json.Marshal(r.state)

@@ -14,9 +14,8 @@ import (
 // obeyReplacement checks whether the repository at path is still the one that was pushed as repo, which
 // may be nil. If it isn't, the server is told so, and refuses it until the user has decided.
 func (s *step) obeyReplacement(ctx context.Context, path string, repo *api.Repo) error {
-	if repo != nil && !s.id.TakeOver {
-		origin := gitpush.ParseOrigin(repo.Source)
-		if origin.Place == s.id.Origin.Place && !origin.Former && (origin.HostID == "" || s.listed == nil) {
+	if origin, inDoubt := s.doubts(repo); inDoubt {
+		if !origin.HasOtherID(s.id.Origin) {
 			same, err := s.isSame(ctx, path, repo)
 			if err != nil {
 				return err
@@ -24,18 +23,33 @@ func (s *step) obeyReplacement(ctx context.Context, path string, repo *api.Repo)
 			if same {
 				return s.record.settle(s.heard, func(news *hostNews) { news.Created = false })
 			}
-			// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
-			origin.Former, origin.HostID = true, ""
-			patch := api.RepoPatch{Public: new(false), Source: new(origin.String())}
-			if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
-				return err
-			}
+			origin.HostID = ""
+		}
+		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
+		origin.Former = true
+		patch := api.RepoPatch{Public: new(false), Source: new(origin.String())}
+		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
+			return err
 		}
 	}
 	if s.listed != nil {
 		return nil // Its id tells.
 	}
 	return s.record.settle(s.heard, func(news *hostNews) { news.Replaced, news.Created, news.MovedTo = false, false, "" })
+}
+
+// doubts returns the origin of a repository that came from the target's place, and whether another may have taken that since.
+func (s *step) doubts(repo *api.Repo) (origin gitpush.Origin, inDoubt bool) {
+	if repo == nil || s.id.TakeOver {
+		return origin, false
+	}
+	origin = gitpush.ParseOrigin(repo.Source)
+	if repo.Source == "" && s.id.Adopt {
+		origin.Place = s.id.Origin.Place
+	}
+	// An organisation's own targets always have an id. A URL has one only while it is listed, so the server must remember a refusal.
+	idTells := origin.HasSameID(s.id.Origin) || (origin.HostID != "" && s.listed != nil)
+	return origin, origin.Place == s.id.Origin.Place && !origin.Former && !idTells
 }
 
 // isSame asks for the indexed commit itself where a webhook or an absence gave cause for doubt, since a
@@ -53,8 +67,11 @@ func (s *step) isSame(ctx context.Context, path string, repo *api.Repo) (bool, e
 	case news.Created || news.MovedTo != "":
 		return s.stillHas(ctx, path, cmp.Or(last, repo.AcknowledgedCommit))
 	}
-	if last == "" || (len(repo.Readers) == 0 && (!repo.Public || s.isOpenToAll())) {
+	if len(repo.Readers) == 0 && (!repo.Public || s.isOpenToAll()) {
 		return true, nil
+	}
+	if last == "" {
+		return known.Name != "" || !gitpush.HasLostItsCommit(repo), nil
 	}
 	same, err := s.continues(ctx, path, last)
 	s.continuesRecord = same && last == known.Commit

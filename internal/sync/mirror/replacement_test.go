@@ -186,3 +186,89 @@ func TestAnSSHAccountKeepsWhatAnEarlierReleasePushed(t *testing.T) {
 	w.syncsTo(name, files{"a": "newer"})
 	require.NotContains(t, w.log(), "emptied")
 }
+
+func TestAPrivateRepositoryOfAnotherPusherStaysPrivateWhenItMoves(t *testing.T) {
+	w := newWorld(t)
+	repo := pushtest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "secret"})
+	w.pushByHand(repo.Path, "hr/pay")
+	w.host.Git("clone", repo.Path, "oss/pay")
+	w.repo("oss/unrelated", files{"b": "2"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	w.pass()
+	require.False(t, w.isPublic("oss/pay"))
+	require.True(t, w.isPublic("oss/unrelated"))
+}
+
+// hook pushes as the post-receive hook does.
+func (w *world) hook(repo pushtest.Dir) error {
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(w.t, err)
+	_, err = gitpush.Push(w.t.Context(), w.spur.Client, source, gitpush.Options{})
+	return err
+}
+
+// withOneAside has given o/r to ann, in a folder that is mirrored through a link, and has then moved it out of there.
+func withOneAside(t *testing.T) *world {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.repo("o/stays", files{"b": "2"})
+	require.NoError(t, os.Symlink(w.host.Path, w.home.Join("link")))
+	w.config.Sources = []string{w.home.Join("link")}
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("aside")))
+	return w
+}
+
+// forgetSources leaves what a release did that kept no sources, once its marks have become records.
+func (w *world) forgetSources() {
+	w.spur.Patch("o/r", api.RepoPatch{Source: new("")})
+	w.editRecords(func(fields map[string]any) {
+		fields["adopt"], fields["place"], fields["commit"], fields["ancestor"] = true, "", "", ""
+	})
+}
+
+// forgetNotes leaves what a release did that kept no notes.
+func (w *world) forgetNotes() {
+	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
+	origin.Notes, origin.Runner = gitpush.Notes{}, ""
+	w.spur.Patch("o/r", api.RepoPatch{Source: new(origin.String())})
+}
+
+func TestAnUpgradeGivesANewRepositoryNoReaders(t *testing.T) {
+	for name, steps := range map[string][]func(*world){
+		"with no source":                     {(*world).forgetSources},
+		"with no source, emptied since":      {(*world).forgetSources, (*world).pass},
+		"emptied with no note":               {(*world).pass, (*world).forgetNotes},
+		"emptied with no note, then a pass":  {(*world).pass, (*world).forgetNotes, (*world).pass},
+		"emptied with no note and no record": {(*world).pass, (*world).forgetNotes, (*world).loseCache},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withOneAside(t)
+			for _, step := range steps {
+				step(w)
+			}
+			require.Error(t, w.hook(w.repo("o/r", files{"a": "secret"})))
+			require.Error(t, w.once())
+			require.NotEqual(t, "secret", w.spur.Files("o/r")["a"])
+		})
+	}
+}
+
+func TestWhatLeftAroundAnUpgradeCanReturn(t *testing.T) {
+	for name, steps := range map[string][]func(*world){
+		"with no source": {(*world).forgetSources, (*world).pass},
+		"with no note":   {(*world).pass, (*world).forgetNotes, (*world).pass},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withOneAside(t)
+			for _, step := range steps {
+				step(w)
+			}
+			require.NoError(t, os.Rename(w.home.Join("aside"), w.host.Join("o/r")))
+			require.NoError(t, w.hook(pushtest.Folder(t, w.host.Join("o/r"), nil)))
+			w.syncsTo("o/r", files{"a": "1"})
+		})
+	}
+}

@@ -108,7 +108,7 @@ func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
 	if err := cmp.Or(fetchErr, accessErr); err != nil {
 		return false, err
 	}
-	if s.listed != nil {
+	if s.onHost() != nil {
 		if err := s.confirmListing(ctx); err != nil {
 			return false, err
 		}
@@ -184,6 +184,7 @@ func (s *step) remember(ctx context.Context, path string, result gitpush.Result)
 		state.Key, state.Name, state.Place = s.key(), result.Repo, result.Origin.Place
 		state.Commit, state.Ancestor = result.Commit, ancestor
 		state.Pushed, state.HostCreated = s.isOwn(result.Origin), result.Origin.Created
+		state.Replaced = cmp.Or(state.Replaces, state.Replaced)
 		state.Adopt, state.Replaces, state.Left = false, "", false
 	})
 }

@@ -25,6 +25,8 @@ type target struct {
 	from   *source
 	record *record
 	peers  []gitpush.Witness
+	// alsoListed is set for a URL that a mirrored organisation lists too.
+	alsoListed *listing
 	// clash says why it can't be created under its name.
 	clash error
 }
@@ -85,7 +87,7 @@ func (t target) holds() gitpush.Witness {
 // place is what the server's source has of the target itself.
 func (t target) place() gitpush.Origin {
 	switch {
-	case t.listed != nil:
+	case t.onHost() != nil:
 		return t.listedOrigin()
 	case t.localPath() != "":
 		return gitpush.Origin{Place: gitpush.LocalPlace(t.localPath())}

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -191,32 +190,90 @@ func (m *Mirror) endOutage(ctx context.Context, r *record, id gitpush.Identity, 
 	return r.update(func(s *state) { s.HiddenVersion = "" })
 }
 
-// followAccessUnlisted is followAccess from the records alone, for a mirror that can't start. A list
+// followAccessUnlisted is followAccess from the records and the server alone, for a mirror that can't start. A list
 // may have a bad line for long, and an organisation that has turned private can't be listed with no token.
 func (m *Mirror) followAccessUnlisted() error {
 	var jobs []job
-	var failures error
+	public, failures := m.publicRepos()
 	for _, from := range m.sources {
 		records, err := loadRecords(from.dir)
 		failures = errors.Join(failures, err)
+		records = append(records, standIns(public[from], records)...)
 		jobs = append(jobs, recordJobs(records, func(ctx context.Context, r *record) error { return m.followAccessOf(ctx, r, from) })...)
 	}
 	m.jobs.finish(jobs)
 	return failures
 }
 
+// publicRepos returns the server's public repositories, by the source that pushed them.
+func (m *Mirror) publicRepos() (map[*source][]api.Repo, error) {
+	public := map[*source][]api.Repo{}
+	for repo, err := range m.config.Client.Repos(m.jobs.ctx) {
+		if err != nil {
+			return public, err
+		}
+		if from := m.sourceOf(gitpush.ParseOrigin(repo.Source)); from != nil && repo.Public {
+			public[from] = append(public[from], repo)
+		}
+	}
+	return public, nil
+}
+
+// standIns returns a record, which is never saved, for each repository that has none.
+func standIns(repos []api.Repo, records []*record) (made []*record) {
+	recorded := map[string]bool{}
+	for _, r := range records {
+		recorded[strings.ToLower(r.get().Name)] = true
+	}
+	for _, repo := range repos {
+		if origin := gitpush.ParseOrigin(repo.Source); !recorded[strings.ToLower(repo.Name)] {
+			made = append(made, &record{state: state{Key: origin.Place, Name: repo.Name, Place: origin.Place, URL: urlOf(origin.Place)}})
+		}
+	}
+	return made
+}
+
+// urlOf is the URL of a place, less the scheme, which a place doesn't keep. It is "" for a folder, or one in an ssh account.
+func urlOf(place string) string {
+	if gitpush.Anywhere(place) != place {
+		return ""
+	}
+	return "//" + place
+}
+
+// urls returns where to try the remote of a record with no target. The first that gives a verdict counts. from may be nil.
+func (s state) urls(from *source) []string {
+	gitURL := s.URL
+	if gitURL == "" && s.Access != "" {
+		gitURL = urlOf(s.Place) // Earlier releases kept no URL.
+	}
+	_, path, _ := strings.Cut(s.Place, "/")
+	switch {
+	case strings.Contains(gitURL, "://"):
+		return []string{gitURL}
+	case from != nil && from.org != nil:
+		return []string{from.org.Site() + "/" + path + ".git"}
+	case gitURL == "":
+		return nil
+	}
+	return []string{"https:" + gitURL, "http:" + gitURL}
+}
+
 // followAccessOf is followAccess for a record that has no target. from may be nil.
 func (m *Mirror) followAccessOf(ctx context.Context, r *record, from *source) error {
 	s := r.get()
-	gitURL := s.URL
-	if _, path, _ := strings.Cut(s.Place, "/"); gitURL == "" && from != nil && from.org != nil {
-		gitURL = from.org.Site() + "/" + path + ".git" // Earlier releases kept no URL.
-	}
-	if s.Name == "" || s.Place == "" || s.Left || gitURL == "" {
+	if s.Name == "" || s.Place == "" || s.Left {
 		return nil
 	}
-	undecided, err := m.followAccess(ctx, r, gitpush.Identity{Name: s.Name, Origin: s.origin(), Adopt: true}, gitURL, "")
-	return cmp.Or(err, undecided)
+	var failures error
+	for _, gitURL := range s.urls(from) {
+		undecided, err := m.followAccess(ctx, r, gitpush.Identity{Name: s.Name, Origin: s.origin(), Adopt: true}, gitURL, "")
+		if undecided == nil {
+			return err
+		}
+		failures = errors.Join(failures, undecided)
+	}
+	return failures
 }
 
 // hold deals with a repository that has left, while none may be deleted. It must not stay public once it has closed.

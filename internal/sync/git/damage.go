@@ -1,0 +1,86 @@
+package git
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// CheckRefs finds the damage that git passes over as if those branches had never been there. It is for a repository whose HEAD names no branch.
+func (r Repo) CheckRefs(ctx context.Context) error {
+	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkPacked(filepath.Join(common, "packed-refs")), r.checkUnborn(ctx, common)); err != nil {
+		return &Error{"refs", err.Error()}
+	}
+	branches := filepath.Join(common, "refs", "heads") + string(filepath.Separator)
+	return filepath.WalkDir(filepath.Join(common, "refs"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.HasPrefix(path, branches) && !strings.HasSuffix(path, ".lock") {
+			err = checkRef(path)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return &Error{"refs", err.Error()}
+		}
+		return nil
+	})
+}
+
+// checkRef reads a branch's own file, which git always replaces whole.
+func checkRef(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	target := strings.TrimSpace(string(content))
+	if strings.HasPrefix(target, "ref:") || (IsID(target) && strings.Trim(target, "0") != "") {
+		return nil
+	}
+	return fmt.Errorf("%s names no commit, so that branch has been lost; restore it, or remove it", path)
+}
+
+// checkPacked reads the file that holds most branches. Git searches it by halves, and trusts its order.
+func checkPacked(path string) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Git always begins this file with a header. A crash or a full disk leaves it empty.
+	if len(content) == 0 {
+		return fmt.Errorf("%s is empty, so branches have been lost; restore it, or remove it if there were none", path)
+	}
+	isSorted, last := false, ""
+	for line := range strings.Lines(string(content)) {
+		switch id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); {
+		case id == "#":
+			isSorted = strings.Contains(name, " sorted")
+		case strings.HasPrefix(id, "^"): // It is what the tag above points to.
+		case !IsID(id), !strings.HasPrefix(name, "refs/"), strings.Contains(name, " "), isSorted && name <= last:
+			return fmt.Errorf("%s is damaged at %.100q, so branches may have been lost; restore it", path, line)
+		default:
+			last = name
+		}
+	}
+	return nil
+}
+
+// checkUnborn looks for a log of the branch that HEAD names. Git removes that with the branch. A bare repository keeps none, unless it is told to.
+func (r Repo) checkUnborn(ctx context.Context, common string) error {
+	head, err := r.Run(ctx, "symbolic-ref", "HEAD")
+	if err != nil {
+		return err
+	}
+	log := filepath.Join(common, "logs", head)
+	if info, err := os.Stat(log); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return fmt.Errorf("%s has been lost; restore it from the last line of %s, or remove that file", head, log)
+	}
+	return nil
+}
