@@ -319,7 +319,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: signIn
-      summary: Trade a token or a JWT for a cookie
+      summary: Trade a token, a JWT or the code in a sign-in link for a cookie
       security: []
       requestBody:
         required: true
@@ -380,7 +380,7 @@ components:
     push: {type: http, scheme: bearer, description: "A token that can only push, to its owners. Of a repository's settings it can write only the source."}
     token: {type: http, scheme: bearer, description: "A user's token, a JWT from the code host, or the admin token."}
     session: {type: apiKey, in: cookie, name: spur_session, description: "Set by signIn. It can only read, and only together with sessionID."}
-    sessionID: {type: apiKey, in: query, name: session, description: "The Spur-Session header of a sign-in. A read gets 401 unless the cookie is still that one. With none, it reads as no one."}
+    sessionID: {type: apiKey, in: query, name: session, description: "The Spur-Session header of a sign-in. A read gets 401 unless the cookie is still that one. With the value none, it reads as no one."}
 
   parameters:
     q: {name: q, in: query, required: true, description: The query., schema: {type: string}}
@@ -397,7 +397,7 @@ components:
       headers: {ETag: {required: true, description: "The new version, in quotes.", schema: {type: string}}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
     Done:
-      description: It does.
+      description: The check has passed.
       content: {application/json: {schema: {type: object}}}
     Error:
       description: A refusal. 429 and 503 come with Retry-After.
@@ -627,7 +627,7 @@ components:
       required: [files, exact, groups, partial, partial_reasons, snapshot, shards, lag, stats]
       properties:
         files: {type: integer, format: int64}
-        exact: {type: boolean}
+        exact: {type: boolean, description: "False if the numbers are estimates, or lack the files of missing shards."}
         low: {$ref: "#/components/schemas/Bound"}
         high: {$ref: "#/components/schemas/Bound"}
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}, description: Largest first.}

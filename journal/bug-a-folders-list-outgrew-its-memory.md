@@ -1,6 +1,6 @@
 # A folder's list outgrew its memory
 
-**How it showed.** A folder's view is admitted with 1 MiB, but 5,000 names of 4 KiB take 20 MB, several times over. It was found by reading, while [the door](one-door.md) was built.
+**How it showed.** A folder's view is admitted with 1 MiB, but 5,000 names of 4 KiB take 20 MB, several times over. The author of [the door](one-door.md) found it by reading, while building that.
 
 **Cause.** Only the entries were counted. Each name also kept its whole block of paths.
 

@@ -1,6 +1,6 @@
 # A new query at an old snapshot used the old names
 
-**Found by** a tester of this round's fixes to access.
+**Found by** a tester of the fixes to access.
 
 **How it showed.** After a rename, `repo:NEW` with an earlier `snapshot` found nothing in a complete answer, and `-repo:NEW` returned files of NEW.
 
