@@ -5,14 +5,14 @@ that another gateway would do no better. In a long round the same silence was [c
 
 **The rule.** A shard is missing if there is evidence against each of its replicas: a failed call, an answer without the shard, or an ignored ping. Otherwise it is late.
 
-| Question | Chosen | Weighed, and not built |
+| Question | Chosen | Not chosen |
 |---|---|---|
 | How long must a ping be ignored? | 500 ms, and twice the request's own call to the catalog | A second, as for giving up early. The first search of the default timeout could then never count a paused shard |
 | Whose clock? | Ticks of 50 ms that the gateway took. A ticker drops those that it slept through | The time since the ping. A gateway that wakes would find every peer silent, with the answers still in its sockets |
-| A gateway that hears nobody? | With several sets of replicas silent, it believes only what the leader says too | Pinging some other process as a witness, which would also cover a request for one set of replicas |
+| A gateway that hears nobody? | While a peer is silent it pings the others, one each tick, and counts a tick only if one has just answered, or the leader agrees | Suspecting itself when several sets of replicas are silent in one round. That was built first. On 66 shards, a gateway that was cut off in the middle of a search still called all of them missing, since a later round may ask only one set |
 | A replica that answers without the shard? | It has waited 200 ms itself, once | Asking again until the deadline. Every search would take its whole timeout while a shard is restored |
 | A late shard in a count or an export? | An error, since neither has a way to say `budget` for it | |
 
-None of the other options was measured.
+Only that one of the other options was tried.
 
 **What is left.** A process that takes over half a second for a ping can still be called missing, by a request whose time runs out first.

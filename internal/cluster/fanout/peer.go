@@ -41,6 +41,7 @@ type Peer struct {
 	// mute says that it was sent a ping that it hasn't answered, and muteTicks for how long.
 	mute, pinging atomic.Bool
 	muteTicks     atomic.Int64
+	witnesses     atomic.Pointer[witnesses]
 	// latency is how long its brief calls have lately taken, or zero before the first.
 	latency atomic.Int64
 	// hedges bounds the calls that it gets because its twin is late.
@@ -107,15 +108,11 @@ func (p *Peer) ping() {
 }
 
 // awaitPing sends a ping, and counts the peer's silence until it ends. A ticker drops the ticks
-// that nobody takes, so a time in which this gateway was paused or starved isn't counted.
+// that nobody takes, so a time in which this gateway was paused or starved isn't counted. Nor
+// is one in which it heard no other peer either, unless the catalog doesn't hear this one.
 func (p *Peer) awaitPing() error {
-	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
-	defer cancel()
 	ended := make(chan error)
-	go func() {
-		_, err := p.client.Lookup(ctx, &wire.LookupRequest{})
-		ended <- err
-	}()
+	go func() { ended <- p.sendPing() }()
 	ticker := time.NewTicker(muteTick)
 	defer ticker.Stop()
 	for {
@@ -123,11 +120,18 @@ func (p *Peer) awaitPing() error {
 		case err := <-ended:
 			return err
 		case <-ticker.C:
-			if p.mute.Load() {
+			if p.mute.Load() && (p.Down.Load() || p.witnesses.Load().hearsOthers()) {
 				p.muteTicks.Add(1)
 			}
 		}
 	}
+}
+
+func (p *Peer) sendPing() error {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	_, err := p.client.Lookup(ctx, &wire.LookupRequest{})
+	return err
 }
 
 // muteFor returns how long the peer has ignored a ping, while this gateway was there to hear it.

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		}
 		peers[key] = peer
 	}
+	Introduce(slices.Collect(maps.Values(peers)))
 	replicas := topology.Replicas(m)
 	routes := make([]*Route, len(replicas))
 	for shard, nodes := range replicas {

@@ -30,8 +30,10 @@ const (
 	// A call that takes stuckAfter longer than its work, at a peer that answers no other request meanwhile, is hedged
 	// whatever the budget. An overloaded peer does answer others, so this adds nothing to an overload.
 	stuckAfter = time.Second
-	// mostTries is how often a request goes to a peer whose link fails. After the first, each waits for a dial.
-	mostTries = 3
+	// mostTries is how often a request goes to a peer whose link fails quickly. After the first, each waits for a dial.
+	// A failure that takes slowFailure is a timeout, and only pings can say whose silence that was.
+	mostTries   = 3
+	slowFailure = time.Second
 )
 
 var (
@@ -141,7 +143,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		review:    time.NewTimer(wait + p.hedge),
 		inFlight:  make(map[*call[Resp]]struct{}, len(groups)),
 		parts:     make([]part[Resp], 0, len(groups)),
-		muteLimit: pingTimeout,
+		muteLimit: maxGiveUpAfter,
 		verdict:   verdict,
 
 		lastChance: p.work + stuckAfter,
@@ -149,7 +151,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
 		left := time.Until(deadline)
-		s.muteLimit = max(minGiveUpAfter, left/4)
+		s.muteLimit = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
 		s.lastChance = p.work + min(stuckAfter, max(WayBack, (left-p.work)/2))
 	}
 	s.launch(groups, wait)
@@ -303,7 +305,7 @@ func (s *scatterer[Resp]) finish(c *call[Resp]) {
 		g.shards = slices.DeleteFunc(g.shards, s.isAnswered)
 		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
 		if len(g.shards) > 0 {
-			g.noteLack(c.peer, c.err)
+			g.noteLack(c.peer, c.err, c.took)
 			again = append(again, g)
 		}
 	}
@@ -313,11 +315,11 @@ func (s *scatterer[Resp]) finish(c *call[Resp]) {
 }
 
 // noteLack records that a call to a peer has ended, with an error or none, and left some of the shards unanswered.
-func (g *group) noteLack(peer *Peer, err error) {
+func (g *group) noteLack(peer *Peer, err error, took time.Duration) {
 	switch code := status.Code(err); {
 	case code == codes.DeadlineExceeded:
 		// The request's own time ran out, which says nothing of the peer.
-	case code == codes.Unavailable && g.tries(peer) < mostTries:
+	case code == codes.Unavailable && (took >= slowFailure || g.tries(peer) < mostTries):
 		g.unlinked = append(g.unlinked, peer)
 		g.untried = append(g.untried, peer)
 	default:

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A peer is given up before the deadline once it has ignored a ping for minGiveUpAfter and for a
-	// quarter of the request's time. A shorter silence may only be a busy machine or a slow network.
-	minGiveUpAfter = time.Second
+	// A peer is given up before the deadline once it has ignored a ping for a quarter of the request's time, within
+	// these bounds. A shorter silence may only be a busy machine or a slow network, and a longer one may outlast a ping.
+	minGiveUpAfter, maxGiveUpAfter = time.Second, pingTimeout / 2
 	// At the deadline, its shards are missing if it has ignored a ping for leastSilence, which fits a search of the default timeout.
 	leastSilence = 500 * time.Millisecond
 )
@@ -60,12 +60,9 @@ func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
 
 // lateShards returns the unanswered shards that aren't known to be missing.
 func (s *scatterer[Resp]) lateShards(groups []*group) (late []uint32) {
-	// If several sets of replicas are all silent, and the catalog hears them, it is this gateway that is cut off.
-	cutOff := len(s.parts) == 0 && len(groups) > 1
 	for _, g := range groups {
 		mayServe := func(peer *Peer) bool {
-			silent := s.verdict.ignores(peer, leastSilence) && (!cutOff || peer.Down.Load())
-			return !silent && !slices.Contains(g.declined, peer)
+			return !s.verdict.ignores(peer, leastSilence) && !slices.Contains(g.declined, peer)
 		}
 		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
 			late = append(late, g.shards...)

@@ -71,12 +71,36 @@ func TestAShardIsMissingOnlyIfEachReplicaDeclinesOrIgnoresPings(t *testing.T) {
 }
 
 func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		// bystander holds none of the request's shards.
+		bystander     *fake
+		missing, late []uint32
+	}{
+		"it hears nobody":  {&fake{takes: paused}, all[:1], all[1:]},
+		"it hears another": {&fake{}, all, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble(t, func(t *testing.T) {
+				defer time.Sleep(pingTimeout) // The last witness is pinged as the others' pings end.
+				spread := apart([]*fake{{takes: paused}}, []*fake{{takes: paused}}, []*fake{{takes: paused}})
+				peers := []*Peer{NewPeer("", "", c.bystander)}
+				for _, shard := range all {
+					peers = append(peers, spread.Route(shard).Peers...)
+				}
+				Introduce(peers)
+				spread.Route(0).Peers[0].Down.Store(true)
+				got := judge(t, spread, time.Second, 0)
+				require.Equal(t, []any{c.missing, c.late}, []any{got.missing, got.late})
+			})
+		})
+	}
+}
+
+func TestADialThatTimesOutIsNoRefusal(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		spread := apart([]*fake{{takes: paused}}, []*fake{{takes: paused}}, []*fake{{takes: paused}})
-		spread.Route(0).Peers[0].Down.Store(true)
-		got := judge(t, spread, time.Second, 0)
-		require.Equal(t, []any{all[:1], all[1:]}, []any{got.missing, got.late})
-		spread.Route(0).Peers[0].Down.Store(false)
+		spread, route := over(&fake{takes: 2 * time.Second, stalled: true, err: status.Error(codes.Unavailable, "the dial timed out")})
+		Introduce(route.Peers)
+		require.Equal(t, judged{late: all, took: 9 * time.Second}, judge(t, spread, 9*time.Second, 0))
 	})
 }
 

@@ -72,10 +72,13 @@ func onProcesses(t *testing.T, processes []process, test func(*testing.T, *Searc
 		time.Sleep(time.Until(realStart)) // The fanout's clock counts from the real start of the program.
 		w := newWorld(uint32(len(processes)), 1000)
 		var routes []*fanout.Route
+		var peers []*fanout.Peer
 		for _, p := range processes {
 			p.world, p.stopped = w, make(chan struct{})
-			routes = append(routes, &fanout.Route{Peers: []*fanout.Peer{fanout.NewPeer("", "", &p)}})
+			peer := fanout.NewPeer("", "", &p)
+			peers, routes = append(peers, peer), append(routes, &fanout.Route{Peers: []*fanout.Peer{peer}})
 		}
+		fanout.Introduce(peers)
 		shards := &fanout.Spread{Route: func(shard uint32) *fanout.Route { return routes[shard] }, Hedge: 20 * time.Millisecond}
 		queue := admit.New()
 		queue.Report(admit.Load{Cores: 4})

@@ -22,6 +22,8 @@ const (
 	// These find a restarted peer within half a second, and a healed link without waiting for TCP's own growing pauses.
 	firstPause, longestPause = 25 * time.Millisecond, 400 * time.Millisecond
 	dialTimeout              = 3 * time.Second
+	// quickRefusal tells a host on which nothing listens from one that doesn't answer.
+	quickRefusal = 100 * time.Millisecond
 	// idleLimit lets go of a peer that is no longer called.
 	idleLimit = 5 * time.Minute
 )
@@ -40,12 +42,12 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
-	// dialFailed is when the last dial failed, or zero if it made a link. Unless that was just now, a call
+	// refusedAt is when the last dial failed, if it failed at once. Unless that was just now, a call
 	// made with Insist clears failure and signals redial, which ends the pause before the next dial.
-	dialFailed time.Time
-	redial     chan struct{}
-	lastID     uint32
-	waiting    map[uint32]chan reply
+	refusedAt time.Time
+	redial    chan struct{}
+	lastID    uint32
+	waiting   map[uint32]chan reply
 }
 
 type reply struct {
@@ -121,7 +123,7 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 			c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
 		}
 		return true
-	case c.failure != nil && c.keeping && time.Since(c.dialFailed) > firstPause && ctx.Value(insistKey{}) != nil:
+	case c.failure != nil && c.keeping && time.Since(c.refusedAt) > firstPause && ctx.Value(insistKey{}) != nil:
 		c.failure = nil
 		select {
 		case c.redial <- struct{}{}:
@@ -215,9 +217,15 @@ func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
 // connect dials, and runs the link until it closes. It returns how long that was.
 func (c *Client) connect(ctx context.Context) time.Duration {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialled := time.Now()
 	conn, err := c.dial(dialling)
 	cancel()
 	if err != nil {
+		if time.Since(dialled) < quickRefusal {
+			c.mu.Lock()
+			c.refusedAt = time.Now()
+			c.mu.Unlock()
+		}
 		c.set(nil, err)
 		return 0
 	}
@@ -232,11 +240,10 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 // set changes the link. With the loss of one, its calls fail.
 func (c *Client) set(l *link, cause error) {
 	c.mu.Lock()
-	c.dialFailed = time.Time{}
-	if c.link == nil && l == nil {
-		c.dialFailed = time.Now()
-	}
 	c.link, c.failure = l, nil
+	if l != nil {
+		c.refusedAt = time.Time{}
+	}
 	if cause != nil {
 		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())
 	}
