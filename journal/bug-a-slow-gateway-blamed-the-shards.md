@@ -7,6 +7,6 @@ Runs of faults on a large cluster had shown 276 such answers, with no known caus
 
 **Fix.** The fanout gives [a verdict](missing-or-late.md) on each such shard. One that is only late gives `budget`, or 503 if the gateway has nothing.
 
-**Test.** `TestAShardIsMissingOnlyIfEachReplicaDeclinesOrIgnoresPings`, `TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown` and `TestWhatAPageSaysOfShardsThatDoNotAnswer`.
+**Test.** `TestNoSingleFaultDuringAPushMakesAShardMissing`, `TestAShardIsMissingOnlyIfEachReplicaDeclinesOrIgnoresPings`, `TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown` and `TestWhatAPageSaysOfShardsThatDoNotAnswer`.
 
 **Cost.** The first search that meets a paused shard says `budget`, if its timeout is under about 700 ms. A slow gateway's `/readyz` still says 200.
