@@ -173,7 +173,7 @@ func (s *Server) runReplica(running context.Context) error {
 		return err
 	}
 	defer st.Close()
-	if err := checkNotRolledBack(st.Meta()); err != nil {
+	if err := s.checkRollbackStands(running, st.Meta()); err != nil {
 		return err
 	}
 	ctx, fail := context.WithCancelCause(running)

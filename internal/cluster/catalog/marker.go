@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -63,11 +64,14 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 	}); err != nil || meta.Epoch == 0 {
 		return found, err
 	}
+	own := listing.Of(meta.Cluster.Id)
+	if own.Newest().Kind == archive.Backup {
+		return found, fmt.Errorf("%w (this one is a backup)", archive.ErrOtherStore)
+	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
 	if err != nil || len(found.Current) > 0 || found.Adopted {
 		return found, err
 	}
-	own := listing.Of(meta.Cluster.Id)
 	var isOwn bool
 	switch {
 	case meta.LastPush == 0 && len(kept) == 0: // It has nothing to lose by a store that is unused.
@@ -92,7 +96,8 @@ func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.
 	if len(kept) > 1 {
 		older = kept[1].Epoch
 	}
-	return own.Newest().Last > marker.Begun && slices.ContainsFunc(own, func(o archive.Object) bool { return o.After <= older })
+	reachesBack := func(o archive.Object) bool { return o.Kind != archive.Backup && o.After <= older }
+	return own.Newest().Last > marker.Begun && slices.ContainsFunc(own, reachesBack)
 }
 
 // keepMarker replaces a marker that has lost a copy, and deletes those that no process can still be looking for.

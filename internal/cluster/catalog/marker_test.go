@@ -191,3 +191,22 @@ func TestAnObjectThatARecoveryDidNotSeeOnlyPausesDeletes(t *testing.T) {
 		require.NotContains(t, strings.Join(store.Names(), " "), late)
 	})
 }
+
+func TestACatalogNeverTakesItsBackupForItsStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		own, backup := c.store, memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		before := backup.Names()
+		time.Sleep(3 * checkpointEvery)
+
+		c.store = backup
+		require.NoError(t, c.restart())
+		c.store = own
+		require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
+		require.Equal(t, before, backup.Names())
+		c.push("o/a", "2")
+	})
+}

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery")
+	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery, or followed an old copy of etcd")
 	errNoSeed       = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
 )
 

@@ -149,3 +149,33 @@ func TestAFollowerThatIsStoppedWithTheLeaderOutlastsTheClose(t *testing.T) {
 		time.Sleep(closeTimeout)
 	})
 }
+
+func TestNewerCopiesThatArePutBackAfterARollbackLoseNothing(t *testing.T) {
+	for name, goOn := range map[string]func(*cluster){
+		"they are started":   func(*cluster) {},
+		"they are recovered": func(c *cluster) { c.recoverBeside(c.members[0].dir) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				m := c.members[0]
+				oldLog, oldStore := c.copyOfLog(), c.copyOfStore()
+				c.create(nil, 3)
+				require.NoError(t, m.stop())
+				newLog, newStore := c.log, c.store
+
+				c.log, c.store, m.dir = oldLog, oldStore, t.TempDir()
+				m.runFor(4 * time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := c.Submit(ctx, &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: 1000, Hash: 1}}})
+				require.Error(t, err)
+				require.ErrorIs(t, m.stop(), errRolledBack)
+
+				c.log, c.store = newLog, newStore
+				goOn(c)
+				m.runFor(3 * time.Second)
+				require.NotNil(t, m.repo("o/r2"))
+			})
+		})
+	}
+}

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,4 +20,20 @@ func checkNotRolledBack(meta *wire.Meta) error {
 		return nil
 	}
 	return fmt.Errorf("%w (the log once had another entry %d)", errRolledBack, meta.LostEntry)
+}
+
+// checkRollbackStands gives up a disk that has recorded a rollback, once etcd is no longer that old copy.
+func (s *Server) checkRollbackStands(ctx context.Context, disk *wire.Meta) error {
+	refusal := checkNotRolledBack(disk)
+	if refusal == nil {
+		return nil
+	}
+	entries, err := s.config.Log.Read(ctx, disk.Epoch)
+	if err != nil {
+		return err
+	}
+	if len(entries) == 0 || entries[0].Position != state.PositionOf(disk) {
+		return errOtherHistory
+	}
+	return refusal
 }

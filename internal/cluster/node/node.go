@@ -141,7 +141,8 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	defer tasks.Wait()
 	tasks.Go(func() { cancel(f.run(ctx)) })
 	tasks.Go(func() { cancel(f.watchHistory(ctx)) })
-	tasks.Go(func() { f.keepTable(ctx) })
+	tasks.Go(func() { keepTable(ctx, f.cache) })
+	tasks.Go(func() { f.keepSeen(ctx) })
 	defer n.hosted.Store(&map[uint32]*host{})
 	for last := (*wire.Assignment)(nil); ; {
 		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {

@@ -3,17 +3,29 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
-	"github.com/spur-search/spur/internal/store/durable"
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const seenFile = "seen"
+const (
+	seenFile = "seen"
+	// seenEvery is how far back a rollback may go, after a crash, without a process noticing.
+	seenEvery = time.Second
+	// The file has one size, and fits a sector, so it is overwritten in place and never synced. That leaves room for maxLeft histories.
+	seenBytes = 500
+	maxLeft   = 16
+)
 
 // seen is the newest entry of the log that a process has noted on its disk. A log that lacks it was rolled
 // back, and has lost answered writes. A recovery loses entries too, but begins another history.
@@ -38,20 +50,36 @@ func (n *Node) loadSeen() seen {
 	return last
 }
 
-// saveSeen notes how far a table that is proved has come.
+// keepSeen notes how far a table that is proved has come, and does so once more when ctx ends.
+func (f *feed) keepSeen(ctx context.Context) {
+	complaints := rate.Sometimes{Interval: saveEvery}
+	for running := true; running; {
+		running = wait.Sleep(ctx, seenEvery)
+		if err := f.saveSeen(); err != nil {
+			complaints.Do(func() { slog.Warn("can't note how far the log has come", "error", err) })
+		}
+	}
+}
+
 func (f *feed) saveSeen() error {
 	last := f.loadSeen()
 	if last.Epoch > 0 && last.History != f.history {
 		last.Left = append(last.Left, last.History)
 	}
 	last.Left = slices.DeleteFunc(last.Left, func(history uint64) bool { return history == f.history })
-	last.History = f.history
+	last.Left, last.History = last.Left[max(0, len(last.Left)-maxLeft):], f.history
 	last.Epoch, last.Hash = f.table.Position()
 	data, err := json.Marshal(last)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(f.Dir, seenFile), frame.Seal(data, 0))
+	file, err := os.OpenFile(filepath.Join(f.Dir, seenFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	sealed := frame.Seal(fmt.Appendf(nil, "%-*s", seenBytes, data), 0)
+	_, err = file.Write(sealed)
+	return errors.Join(err, file.Truncate(int64(len(sealed))), file.Close())
 }
 
 // isLostIn reports whether a log shows that it lacks the entry.

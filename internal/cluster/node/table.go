@@ -101,10 +101,10 @@ func (n *Node) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingSe
 }
 
 // keepTable saves the table soon, then now and again, and once more when ctx ends.
-func (f *feed) keepTable(ctx context.Context) {
+func keepTable(ctx context.Context, cache *access.Cache) {
 	for pause, running := time.Second, true; running; pause = saveEvery {
 		running = wait.Sleep(ctx, jitter(pause))
-		if err := errors.Join(f.saveSeen(), f.cache.Save()); err != nil {
+		if err := cache.Save(); err != nil {
 			upkeepFailures.WithLabelValues("save").Inc()
 			slog.Warn("can't save the access table", "error", err)
 		}

@@ -111,12 +111,30 @@ func (s *source) fromDisks(ctx context.Context, disks []disk) (*history, error) 
 			slog.Warn("passing over a catalog's disk", "disk", d.path, "reason", err)
 			continue
 		}
-		if err == nil {
-			h.disk = d.path
+		if err != nil {
+			return nil, err
 		}
-		return h, err
+		outdone, err := s.outdoesRollback(h)
+		if err == nil && !outdone {
+			h.disk = d.path
+			return h, nil
+		}
+		h.close()
+		if err != nil {
+			return nil, err
+		}
+		slog.Warn("passing over a catalog's disk that followed an old copy of etcd", "disk", d.path)
 	}
 	return nil, nil
+}
+
+// outdoesRollback reports whether a history is known to have been rolled back, and the store has entries that it lacks.
+func (s *source) outdoesRollback(h *history) (outdone bool, _ error) {
+	err := h.Read(func(v *state.View) error {
+		outdone = v.Meta().LostEntry != 0 && slices.ContainsFunc(s.listing, v.Contradicts)
+		return nil
+	})
+	return outdone, err
 }
 
 // longest returns the longest history that has all that the best disk had, or nil if there is none.
