@@ -47,5 +47,12 @@ func (c *clusterStore) adopt(ctx context.Context) error {
 	if listing.Newest().Kind == archive.Backup {
 		return fmt.Errorf("%s is a backup, which a cluster would take apart; restore it with `spur recover --from`, or adopt an empty store", c.store.location)
 	}
-	return archive.Adopt(ctx, store)
+	if err := archive.Adopt(ctx, store); err != nil {
+		return err
+	}
+	// `spur up` takes no other store than the one in its settings.
+	if c.settings == nil || c.ofMachine {
+		return nil
+	}
+	return c.saveStore(c.settings)
 }

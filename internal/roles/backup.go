@@ -73,6 +73,15 @@ func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
+// saveStore writes the settings of `spur up` into --data, with this store.
+func (c *clusterStore) saveStore(s *settings) error {
+	s.Store, s.S3Endpoints, s.S3Region, s.S3Role = c.store.location, c.store.endpoints, c.store.region, c.store.role
+	if s.Store == ownStore(c.data) {
+		s.Store = ""
+	}
+	return s.save(c.data)
+}
+
 // children returns the folders that `up` or `machine` has made in --data for a role.
 func (c *clusterStore) children(role string) (dirs []string, err error) {
 	entries, err := os.ReadDir(c.data)

@@ -221,11 +221,7 @@ func (r *recovering) saveSettings(plan *recovery.Recovery) error {
 	}
 	s := cmp.Or(r.settings, defaultSettings())
 	s.Shards, s.Replicas = int(plan.Cluster.Shards), int(plan.Cluster.Replicas)
-	s.Store, s.S3Endpoints, s.S3Region, s.S3Role = r.store.location, r.store.endpoints, r.store.region, r.store.role
-	if s.Store == ownStore(r.data) {
-		s.Store = ""
-	}
-	return s.save(r.data)
+	return r.saveStore(s)
 }
 
 func (r *recovering) report(plan *recovery.Recovery) {

@@ -139,3 +139,15 @@ func TestALostStoreIsWrittenAgainFromTheCaches(t *testing.T) {
 	requireSees(t, restored.Admin, "o/a@one")
 	verify(t, restored.Admin)
 }
+
+func TestUpGoesOnWithTheStoreThatWasAdopted(t *testing.T) {
+	t.Parallel()
+	c, adopted := harness.Up(t, small...), filepath.Join(t.TempDir(), "store")
+	push(t, c.Admin, "o/a", "one")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	lose(t, c.Dir, "objects")
+	succeed(t, "adopt-store", "--data", c.Dir, "--store", adopted)
+	c.Start()
+	push(t, c.Admin, "o/b", "two")
+	require.NotEmpty(t, glob(t, adopted, "??", "*.bundle.*"))
+}

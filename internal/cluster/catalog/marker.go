@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +17,6 @@ import (
 // markerEvery is how soon a lost copy of the marker is replaced. Each look lists the whole archive.
 const markerEvery = time.Minute
 
-var errUnmarked = errors.New("this catalog has yet to prove that its object store is the cluster's")
-
 // termMarker is a marker, and the first epoch of the term in which it was stored.
 type termMarker struct {
 	*wire.StoreMarker
@@ -33,6 +30,11 @@ func (r *replica) ownMarker() *wire.StoreMarker {
 		return nil
 	}
 	return marked.StoreMarker
+}
+
+// proveStore returns nil if the store still has the marker that this leader put there.
+func (r *replica) proveStore(ctx context.Context) error {
+	return archive.CheckMarker(ctx, r.Store, r.ownMarker())
 }
 
 // markerToLog returns the leader's marker if the log has yet to name it.

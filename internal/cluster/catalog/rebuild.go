@@ -158,6 +158,9 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	if visible.GetIndexed().GetNumber() != commit.Number {
 		return nil, errors.New("its last push isn't searchable yet")
 	}
+	if err := j.proveStore(ctx); err != nil {
+		return nil, err
+	}
 	j.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
 	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo), at)
 	if err != nil {

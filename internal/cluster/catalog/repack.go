@@ -89,6 +89,9 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	if err != nil || len(p.repos) == 0 {
 		return err
 	}
+	if err := r.proveStore(ctx); err != nil {
+		return err
+	}
 	name, err := r.pacedStore().Put(ctx, meta.Cluster.Id, tree.Kind, meta.Epoch, data)
 	if err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -47,11 +46,8 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 	}()
 }
 
-// command runs one of the leader's own, which names objects that it has stored.
+// command runs one of the leader's own. The objects that it names must have passed proveStore.
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
-	if r.ownMarker() == nil {
-		return nil, errUnmarked
-	}
 	cmd.Id = wire.NewCommandID()
 	result, err := r.submit(ctx, cmd)
 	return result.GetRefusal(), err
@@ -121,7 +117,7 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	if err := checkpoint.AddListing(ctx, r.Store, r.state.Meta().Cluster.Id, epoch, uploaded); err != nil {
 		return err
 	}
-	if err := archive.CheckMarker(ctx, r.Store, r.ownMarker()); err != nil {
+	if err := r.proveStore(ctx); err != nil {
 		return err
 	}
 	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(reusable), FromOlder: true}

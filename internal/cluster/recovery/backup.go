@@ -203,8 +203,8 @@ func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archiv
 		if v.HasEntry(last, mark.GetLeader()) {
 			return nil
 		}
-		return errors.New("the destination holds a later backup than this store would give, or one with writes that a recovery has given up. " +
-			"It is left as it is; give an empty one")
+		return errors.New("the destination's backup may have writes that this store lacks: it is later, or from before a recovery that gave " +
+			"writes up, or that an earlier release made. It is left as it is; give an empty one")
 	})
 }
 
