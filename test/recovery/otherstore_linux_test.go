@@ -155,5 +155,6 @@ func TestAShardProcessReadsItsOwnStoreForAGatewayThatHasAnother(t *testing.T) {
 	require.NoError(t, err)
 
 	f.move(emptyStore(t), harness.Gateway)
+	harness.AwaitSettled(t, f.admin) // Until then an answer is complete without the push.
 	requireSees(t, f.admin, "o/a@waiting")
 }
