@@ -147,8 +147,8 @@ func TestPeersThatIgnorePingsForASecondAreGivenUp(t *testing.T) {
 		got := search(t, spread)
 		require.Empty(t, got.answered)
 		// The ping's last tick falls on a review, and either may come first.
-		const silentForASecond = 2*delay + time.Second
-		require.Contains(t, []time.Duration{silentForASecond, silentForASecond + delay/2}, got.took)
+		const givenUp = 2*delay + time.Second
+		require.Contains(t, []time.Duration{givenUp, givenUp + delay/2}, got.took)
 		require.Equal(t, []int32{1, 1}, []int32{first.calls.Load(), twin.calls.Load()})
 	})
 }
