@@ -6,7 +6,7 @@
 
 **Cause.** Values were checked after one member's answer had been chosen, and each process asks the first member first.
 
-**Fix.** They are checked inside the attempt, so a bad value is that member's failure. The log is damaged, forked or trimmed only if a majority finds so. The anchor, which the log can't check, must be the same on a majority. The bad member isn't refilled: its entry goes at the next trim.
+**Fix.** They are checked inside the attempt, so a bad value is that member's failure. The log is damaged, forked or trimmed only if a majority finds so. The anchor, which the log can't check, must be the same on a majority. A member with a bad entry isn't refilled, as the entry goes at the next trim.
 
 **Tests.** `TestOneMembersBadValueIsPassedOver`.
 

@@ -293,3 +293,33 @@ func TestADiskFromBeforeARecoveryIsRefilled(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberWhoseHeadHasGoneBadIsRefilled(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.write(5)
+	c.requireNothingLost()
+	bad, head := c.members[2], c.acknowledged[len(c.acknowledged)-1]
+	bad.Stop()
+	path := filepath.Join(bad.dir, "member", "snap", "db")
+	stored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	// The head is the one value that has this hash and then ends, where an entry goes on with its parent's.
+	parent := c.acknowledged[len(c.acknowledged)-2].Hash
+	flips := 0
+	for at := range len(stored) - 2*len(head.Hash) {
+		if bytes.HasPrefix(stored[at:], head.Hash[:]) && !bytes.HasPrefix(stored[at+len(head.Hash):], parent[:]) {
+			stored[at] ^= 1
+			flips++
+		}
+	}
+	require.Positive(t, flips)
+	require.NoError(t, os.WriteFile(path, stored, 0o600))
+
+	bad.spawn()
+	bad.awaitOutput("will be refilled")
+	bad.Crash()
+	c.start(bad)
+	c.write(5)
+	c.requireNothingLost()
+}

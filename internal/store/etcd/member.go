@@ -36,6 +36,8 @@ const (
 	DefaultQuotaMiB = 8 << 10
 	// handOverLimit bounds a stopping leader's wait for a successor, which may be stopping too.
 	handOverLimit = 500 * time.Millisecond
+	// headCheck is how soon a member finds that its head has gone bad.
+	headCheck = time.Second
 	// window is fixed for the reason given in package rpc, and holds a few of the largest entries.
 	window = 4 << 20
 )
@@ -164,6 +166,9 @@ func (m *member) servePeers() (stop func(), err error) {
 // go through net/http's slower HTTP/2.
 func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
 	// A member is ready once it has applied its own first write.
+	if err := m.checkHead(ctx, server); err != nil {
+		return err
+	}
 	witness, err := log.NewWitness(ctx, server, m.Name, len(m.Members))
 	if err != nil {
 		return err
@@ -181,14 +186,34 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 	failed := make(chan error, 1)
 	go func() { failed <- clients.Serve(listener) }()
 	m.Log.Info("serving", "listen", listener.Addr().String())
-	select {
-	case err := <-failed:
-		return err
-	case <-server.StopNotify():
-		return errStopped
-	case <-ctx.Done():
-		return ctx.Err()
+	checks := time.NewTicker(headCheck)
+	defer checks.Stop()
+	for {
+		select {
+		case <-checks.C:
+			if err := m.checkHead(ctx, server); err != nil {
+				return err
+			}
+		case err := <-failed:
+			return err
+		case <-server.StopNotify():
+			return errStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+}
+
+// checkHead ends a member whose copy of the log has gone bad, so that the others refill it at its next start.
+func (m *member) checkHead(ctx context.Context, server *etcdserver.EtcdServer) error {
+	if len(m.Members) == 1 {
+		return nil
+	}
+	err := log.CheckHead(ctx, server)
+	if !errors.Is(err, log.ErrDamaged) {
+		return nil // Any other failure proves nothing.
+	}
+	return errors.Join(fmt.Errorf("this member will be refilled when it is started again: %w", err), m.disk.markStarting())
 }
 
 func stopServer(server *etcdserver.EtcdServer) {
