@@ -161,7 +161,7 @@ groups:
           description: If two members have none, searches and pushes fail. Its log says what it waits for.
       - alert: SpurEtcdFillsUp
         # The file never shrinks, so this counts the part in use.
-        expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.5
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.3
         for: 5m
         labels: {severity: page}
         annotations:

@@ -6,8 +6,10 @@
 
 **Cause.** The log is trimmed after a checkpoint is committed, and that commit is a write.
 
-**Fix.** The leader asks etcd for its size each second, and keeps an eighth of the quota for checkpoints, removals and small changes. While it is that full, checkpoints don't wait for their turn. Emptying an etcd that has raised its alarm would need an anchor that isn't in the log.
+**Fix.** The leader asks etcd for its size each second, and keeps half of the quota for checkpoints, removals and small changes. While it is that full, checkpoints don't wait for their turn. Emptying an etcd that has raised its alarm would need an anchor that isn't in the log.
+
+The first fix kept an eighth. A tester of it filled and trimmed quotas of 32 to 128 MiB again and again, and etcd's file then passed the quota by itself, once by 36 MiB. Smaller batches of compaction alone didn't end that.
 
 **Tests.** `TestANearlyFullEtcdTakesRemovalsAndEmptiesItself`.
 
-**Cost.** Ordinary writes stop at 7 GiB and not at 8. An etcd before 3.6 doesn't tell its quota, and fills as before.
+**Cost.** Ordinary writes stop at 4 GiB and not at 8. An etcd before 3.6 doesn't tell its quota, and fills as before.

@@ -14,10 +14,10 @@ import (
 )
 
 // The log is trimmed only after a checkpoint is committed in it, so an etcd that reached its quota could never
-// empty itself. The leader keeps the last part of the quota for those commits, and for taking access away.
+// empty itself. The leader keeps a part of the quota for those commits, and for taking access away.
 const (
-	// reservedPart is 1 GiB of the default quota, which holds the entries of an idle cluster for over a week.
-	reservedPart = 8
+	// reservedPart is a half, since etcd's quota counts its file, whose free pages and compactions take much more than what is in use.
+	reservedPart = 2
 	// roomCheck is how often etcd is asked for its size. That lags by up to 2 s, so the last few periods' commands count as well.
 	roomCheck     = time.Second
 	periodsUnseen = 4

@@ -52,7 +52,7 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	config.ElectionMs = config.TickMs * heartbeats
 	config.QuotaBackendBytes = int64(m.QuotaMiB) << 20
 	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
-	// A compaction copies the pages of the keys in one batch, each of up to 1 MiB. That must fit in half of the catalog's reserve.
+	// A compaction copies the pages of the keys in one batch, each of up to 1 MiB. That must fit well inside the catalog's reserve.
 	config.CompactionBatchLimit = max(2, int(m.QuotaMiB)/16)
 	config.MaxWalFiles = 2
 	config.BackendBatchInterval = flushEvery
