@@ -10,3 +10,5 @@ Decoding the large page as a stream was the other way. It would have left the sh
 **Test.** `TestAToolCallReadsOnlyASmallPage`, and `TestToolCallsAtOnceEachActForTheirOwnCaller`, since the requests now share one server.
 
 **Cost.** With much context, an answer may name fewer files than before. A gateway works on 64 tool calls at once, and on 32 of one caller.
+
+A tester of this fix got a batch of 1,500 past the limit with one byte after it: the count then decoded nothing, and the SDK ran the first value. A body that isn't one JSON value now gets 400.

@@ -78,6 +78,10 @@ func checkBatch(r *http.Request) error {
 		return api.Errorf(api.CodeInvalidRequest, "Send the whole request again.", "the body can't be read: %v", err)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	// The SDK would run the first value of such a body, whose messages Unmarshal doesn't count.
+	if len(body) > 0 && len(body) <= maxRequest && !json.Valid(body) {
+		return api.Errorf(api.CodeInvalidRequest, "Send one JSON-RPC message, or one batch.", "the body is not one JSON value")
+	}
 	var batch []struct{}
 	_ = json.Unmarshal(body, &batch)
 	if len(batch) > maxBatch {

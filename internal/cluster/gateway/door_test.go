@@ -188,6 +188,10 @@ func TestAToolCallReadsOnlyASmallPage(t *testing.T) {
 		}
 		return "[" + strings.Join(calls, ",") + "]"
 	}
+	for _, rest := range []string{" x", "[]"} {
+		status, _ = c.exchange("", "POST /mcp", batch(100)+rest)
+		require.Equal(t, http.StatusBadRequest, status, rest)
+	}
 	_, answer = c.exchange("", "POST /mcp", batch(16))
 	require.Equal(t, 16, strings.Count(answer, "Best matches: 20 files"))
 	status, _ = c.exchange("", "POST /mcp", batch(17))
