@@ -87,6 +87,8 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
+| [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |

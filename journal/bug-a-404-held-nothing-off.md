@@ -9,3 +9,5 @@
 **Test.** `TestAnAbandonedWriteIsDroppedAfterAnyLaterWriteToItsName`, in its table of absent names.
 
 **Cost.** A row for each such name, until the snapshot horizon. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

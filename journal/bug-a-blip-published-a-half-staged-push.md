@@ -11,3 +11,5 @@ Only subtracting the break would have left a process under 2 s to find a restart
 **Test.** `TestALeaderThatHearsNoGatewayLeavesNoShardBehind`, on the simulator's clock.
 
 **Cost.** A process that dies during a break holds its pushes back for up to 3 s after it.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@ A first chunk reserves its memory once it passes 64 KiB.
 **Test.** `TestALineOfPushesLetsOtherGoroutinesRun`, `TestPushesWaitForTheirCoresButHoldNoneForASlowClient` and `TestSmallPushesShareABudgetOfWhichASenderHasHalf`.
 
 **Cost.** A gateway that does nothing but import may leave a quarter of its cores idle. Past about 64 large pushes that wait, more get 429 at once.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

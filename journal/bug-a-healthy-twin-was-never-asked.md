@@ -11,3 +11,5 @@ the budget, and that process is then asked last for a second. An overloaded proc
 **Test.** `TestFailover`, "a hedge lacks the shards, and a third has them", and `TestAStuckPeersTwinIsAskedWhateverTheBudget`.
 
 **Cost.** None seen. A replica on which only some reads hang still gets only the budget's hedges, and a search that it holds up says `budget`.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

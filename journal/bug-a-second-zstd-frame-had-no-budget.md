@@ -10,3 +10,5 @@ Refusing such a frame would have been shorter, but two compressed files that are
 **Test.** `TestEachFrameOfAZstdBodyReservesItsWindow`.
 
 **Cost.** One token now has at most 192 MiB of windows, where it had 256.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

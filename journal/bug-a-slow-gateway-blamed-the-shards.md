@@ -10,3 +10,5 @@ Runs of faults on a large cluster had shown 276 such answers, with no known caus
 **Test.** `TestNoSingleFaultDuringAPushMakesAShardMissing`, `TestAShardIsMissingOnlyIfEachReplicaDeclinesOrIgnoresPings`, `TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown` and `TestWhatAPageSaysOfShardsThatDoNotAnswer`.
 
 **Cost.** The first search that meets a paused shard says `budget`, if its timeout is under about 700 ms. A slow gateway's `/readyz` still says 200.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

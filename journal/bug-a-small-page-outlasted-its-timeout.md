@@ -9,3 +9,5 @@
 **Test.** `TestOnlyALargePageOutlastsItsTimeout`.
 
 **Cost.** Such a page is now cut short, where it was late and whole. So is a large one that can't fetch its first 512 KiB in time.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestWhatAPageSaysOfShardsThatDoNotAnswer`, "one is paused in a long round".
 
 **Cost.** None seen.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAnAbandonedWriteIsDroppedAfterAnyLaterWriteToItsName`, and `TestAWriteThatIsOvertakenLandsIfItsClientStays`.
 
 **Cost.** A push whose settings change during its upload takes one more read and one more entry. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAnAbandonedWriteIsDroppedAfterAnyLaterWriteToItsName`, and `TestAPushIsRefusedIfItsNameNoLongerHoldsWhatItRead`.
 
 **Cost.** A rename of a busy repository may go round again, and a push that a rename interrupts must be sent again. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAnAbandonedWriteIsDroppedAfterAnyLaterWriteToItsName`, in its column of repeats.
 
 **Cost.** A repeat takes an entry of the log, and fails while the cluster takes no writes. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ The review of 688d9fc found four ways.
 **Tests.** `TestRefusalsAreFairInBothDirections` measures the cost of seeded pages, and judges each against limits on both sides of it. `TestMissingShardsAddNothingToAnEstimate`.
 
 **Cost.** [A refusal takes longer](fair-refusals.md#what-it-costs).
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestBodiesTakeBoundedMemoryAndStalledOnesGiveWay`.
 
 **Cost.** The admin can have two bodies of 8 MiB in progress on a gateway. A third waits.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

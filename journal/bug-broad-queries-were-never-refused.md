@@ -15,3 +15,5 @@ The review of 688d9fc found these. Each ran until its timeout, and ended with `b
 
 **Cost.** None beyond that of the design. We first asked for a whole trial in those 90 ms, and a busy machine got through three quarters of one. With half, a page of a third of the limit is refused
 one time in 20 on such a machine, where it would have been empty. A machine too busy even for that answers with `budget`.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

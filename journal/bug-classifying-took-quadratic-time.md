@@ -10,3 +10,5 @@ Of 181 real files that reach the classifier, none changed its language. Markup w
 **Test.** `TestTheClassifierIsLeftNoComment`, `TestMarkupInAStringDecidesNoLanguage` and `TestOpenersThatNeverCloseCostNoMore`.
 
 **Cost.** A replica that opens an earlier run first reads the files whose language isn't their extension's main or only one.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

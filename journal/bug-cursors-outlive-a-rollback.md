@@ -9,3 +9,5 @@
 **Test.** `TestCursorsAndSnapshotsEndWithARollbackOfEverything`.
 
 **Cost.** A snapshot is 17 characters longer, and a cursor 14. Those of an earlier release get 410.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

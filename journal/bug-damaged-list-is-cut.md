@@ -9,3 +9,5 @@
 **Test.** `TestDamagedRepositoriesPastThoseNamedAreCounted`.
 
 **Cost.** While repositories are damaged, each search that names none checks them all. With 100,000, `BenchmarkManyDamaged` went from 0.16 to 3.5 ms; a query that ruled them all out took about that before.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

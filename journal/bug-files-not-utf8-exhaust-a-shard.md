@@ -12,3 +12,5 @@ A line of over 1 MiB is folded in pieces and compressed where it lies. A search 
 Two such files now grow the process by about 750 MB. Three of random bytes, which don't compress, took it to about 950 MB. The pushes' own slices are much of both.
 
 **Cost.** A line of 1 MiB or more is compressed without the dictionary. The first search of a large file's whole text also reads the start of each of its blocks.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

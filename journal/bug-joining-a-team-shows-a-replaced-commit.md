@@ -10,3 +10,5 @@ The checker now counts a team as it does settings, and its starved load sometime
 **Test.** `TestSomeoneWhoJoinsATeamWaitsForItsPendingPushes` and `TestNewMembersShareAnEmbargoUnlessTheyHaveLeftSinceItBegan`.
 
 **Cost.** A join looks at each repository that has a pending push. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

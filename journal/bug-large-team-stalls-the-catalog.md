@@ -9,3 +9,5 @@
 **Test.** `TestReplacingALargeTeamTakesOnlyShortEntries`, `TestTeamsFollowAModelThroughDraftsAndSweeps` and `TestALargeChangeOfATeamIsSentInShortCommandsAndUndoesNoOther`.
 
 **Cost.** A search reads one more row for each of its caller's teams. A large `PUT` writes every member again, even if few have changed. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ With 40 such uploads at once, three times over, on 4 cores of a busy machine, th
 **Test.** `TestALargeFileIsChargedWhatItTakes` compares each charge with the bytes allocated. The first test's limit is unchanged.
 
 **Cost.** Two files of 30 MB are stored at once, where four were. The 40 uploads took as long as before, on a local store.
+
+It was timed against 688d9fc with other fixes, in [the row for f1c7d51](cost-of-the-fixes.md).

@@ -11,3 +11,5 @@
 **Tests.** `TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave`.
 
 **Cost.** One more pass over each row that a search names.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ Paths of ordinary length still add up over many pushes, as content does.
 **Test.** `TestARepositorysLongPathsAreBoundedOverAllItsPushes` and `TestAPushBringsBoundedPathsToEachShard`.
 
 **Cost.** Two new refusals. What is stored opens as before, and counts once it is pushed again.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

@@ -10,3 +10,5 @@ Always charging would have made a small file in memory cost ten times what it ta
 **Test.** `TestReadsFromDiskAreChargedByWhatTheCallerCanRead`.
 
 **Cost.** Where only all callers' code together outgrows the memory, or several processes share it with no limit set, reads aren't charged, so a costly query is refused later.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `otherstore_linux_test.go` in `test/recovery`, and `marker_test.go` in the catalog.
 
 **Cost.** A gateway reads one small object every 10 s, on the path of a push. A push that is in flight over a change of leader takes one more entry. A start on an empty store needs `spur adopt-store`. Log format 4.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

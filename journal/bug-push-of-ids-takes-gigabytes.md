@@ -13,3 +13,5 @@ Weighing the push beforehand wouldn't have been enough alone, since the content 
 **Tests.** `TestTextsThatAPushNamesAreIndexedABatchAtATime` and `TestALargeTextWaitsForMemoryAndASmallOneDoesNot`. The push above now grows the process by 168 MB.
 
 **Cost.** A small push looks each of its files up twice more. Files of 100 MiB are indexed one at a time in a process, where two were.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

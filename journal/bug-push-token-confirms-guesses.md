@@ -16,3 +16,5 @@ If the last push had one file, that is a guess at that file. The manual says so.
 **Tests.** `TestAPushTokenIsAnsweredAlikeForARightGuessAndAWrongOne`, `TestAPushTokenNamesWhatItHasSentAndRepeatsItsPushes`, and `TestTokens`. The checker no longer excuses a path's own blob.
 
 **Cost.** Such a token uploads a file whose attributes alone have changed. Programs that relied on the old rule need the upgrade step.
+
+It was timed against 688d9fc with other fixes, in [the row for f1c7d51](cost-of-the-fixes.md).

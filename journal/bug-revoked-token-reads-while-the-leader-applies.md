@@ -11,3 +11,5 @@ the hedge of a command, and made that false. The same stale epoch then dated the
 **Test.** `TestALeaderWhoseFoldIsStalledHidesNoAnsweredWrite` and `TestAReplicaThatHearsNothingHidesNoWriteThatAnotherAnswered` put each kind of write against each kind of read.
 
 **Cost.** Each search asks etcd's members, and waits while an entry is applied. [Earlier runs](begin-read.md) put that at 0.15 to 0.7 ms of CPU.
+
+It was timed against 688d9fc with other fixes, in [the row for f1c7d51](cost-of-the-fixes.md).

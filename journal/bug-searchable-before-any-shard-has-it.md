@@ -10,3 +10,5 @@ Publication and a grant's wait are as they were.
 **Test.** `TestAPushIsSearchableOnlyOnceItsShardsHaveIt`.
 
 **Cost.** One more call for each push that waits. With a shard down, such a push takes 60 seconds to be answered.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

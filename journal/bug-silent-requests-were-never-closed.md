@@ -10,3 +10,5 @@ A stalled body to `/mcp`, to `/` or of a refused request was never closed either
 **Test.** `TestEveryRouteClosesARequestWhoseBodyStalls`, which lists the routes from the router.
 
 **Cost.** None seen.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

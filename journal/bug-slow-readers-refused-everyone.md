@@ -9,3 +9,5 @@
 **Test.** `TestStalledDownloadsGiveWayToASearch`, `TestAStalledClientGivesItsMemoryToAnotherCaller` and `TestDownloadsThatMoveLeaveRoomForASearch`.
 
 **Cost.** While a gateway's memory is full, a paused download or export may be broken off before its 120 s.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

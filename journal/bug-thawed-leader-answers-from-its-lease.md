@@ -10,3 +10,5 @@ For up to 400 ms after it thaws, the old leader begins searches with the revoked
 **Test.** `TestAThawedLeaderHidesNoWriteThatItsSuccessorAnswered` gives the two leaders virtual clocks of their own, and stops one.
 
 **Cost.** That of [the other bug of the lease](bug-revoked-token-reads-while-the-leader-applies.md). A search also needs a majority of etcd's members at that moment, where the lease bridged up to 400 ms without them.
+
+It was timed against 688d9fc with other fixes, in [the row for f1c7d51](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ Letter by letter, a secret of 8 letters took 2,400 searches. A private path gave
 They now also bound the work that the cluster's slowest searches have counted.
 
 **Cost.** [Up to a tenth for a plain search](sights.md#what-it-costs), more with `lang:` for a caller who has much private code, and a slower first search for them.
+
+It was timed against 688d9fc with other fixes, in [the row for 11b91fa](cost-of-the-fixes.md).

@@ -18,3 +18,5 @@ So withdrawn code leaves a sight as soon as deleted code leaves the disk.
 **Tests.** `TestWorkTellsNothingOfWithdrawnFilesAfterTheSweep`. `TestWorkTellsNothingOfWithdrawnFilesAtOnce` is expected to fail.
 
 **Cost.** A shard whose only changes take readers away is now rewritten, at the pace of the sweep.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Test.** `TestOverlappingPushesOfOneCommitAreJudgedAsIfInTurn`.
 
 **Cost.** 8 bytes for each stored commit.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).

@@ -16,3 +16,5 @@ At 96 steps in front, the gateway took every caller for heavy.
 `TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds` and `TestAFullFrontPutsOnlyThoseWhoFillItBehind`. In the flood above, none of 2,698 ordinary searches now failed.
 
 **Cost.** A search with over 50 ms of uncharged work in a process takes a second round, and repeats its lookups.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

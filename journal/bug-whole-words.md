@@ -9,3 +9,5 @@
 **Test.** `TestWholeWordsAgreeWithTryingEveryRange`, on 20,000 seeded lines for each of 18 terms.
 
 **Cost.** Such a regex's DFA tells apart the ranges of Unicode's letters, once in each process. Plans are those of `\b`. A literal that ends in punctuation now needs an edge there too.
+
+It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).

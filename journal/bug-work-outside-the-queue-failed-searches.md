@@ -9,3 +9,5 @@
 **Test.** `TestEveryRouteChargesACallerWhoCannotWrite` and `TestLittleLocalWorkIsInFlightAndNoFloodKeepsACheapStepOut`.
 
 **Cost.** The first request with a token makes one more call to the catalog, on each gateway.
+
+It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).
