@@ -13,4 +13,4 @@ A follower could take over on a gateway's word alone, but then two gateways with
 **Test.** `TestALeaderThatNoGatewayReachesGivesWay` and `TestAPeerThatAnswersIsNotGivenUpOnTheCatalogsWord`.
 
 **Cost.** A field in the log. A search that needs a paused process which is marked down waits a second for it, if it is the first on its gateway to ask.
-A gateway that alone is cut off from the leader still can't write.
+A gateway that alone is cut off from the leader needed [another fix](bug-a-gateway-cut-off-from-the-leader-could-not-write.md).

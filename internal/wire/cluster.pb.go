@@ -3857,7 +3857,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\x9b\t\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xb7\n" +
+	"\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -3884,7 +3885,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12,\n" +
 	"\n" +
-	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber2B\n" +
+	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber\x12*\n" +
+	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12)\n" +
+	"\bRelayPin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12C\n" +
+	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse2B\n" +
 	"\aBundles\x127\n" +
 	"\n" +
 	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponse2-\n" +
@@ -4039,34 +4043,40 @@ var file_cluster_proto_depIdxs = []int32{
 	45, // 59: spur.Catalog.Pace:input_type -> spur.PaceRequest
 	28, // 60: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
 	29, // 61: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	42, // 62: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	67, // 63: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 64: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 65: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 66: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 67: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 68: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 69: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 70: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 71: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 72: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	27, // 73: spur.Catalog.GetMap:output_type -> spur.Map
-	31, // 74: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	33, // 75: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	36, // 76: spur.Catalog.Follow:output_type -> spur.Updates
-	47, // 77: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	68, // 78: spur.Catalog.Submit:output_type -> spur.Result
-	24, // 79: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 80: spur.Catalog.Pin:output_type -> spur.Empty
-	38, // 81: spur.Catalog.Report:output_type -> spur.Feeders
-	44, // 82: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	46, // 83: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	69, // 84: spur.Catalog.RepairTree:output_type -> spur.Commit
-	29, // 85: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	43, // 86: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 87: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	64, // [64:88] is the sub-list for method output_type
-	40, // [40:64] is the sub-list for method input_type
+	66, // 62: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	25, // 63: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	22, // 64: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42, // 65: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	67, // 66: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 67: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 68: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 69: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 70: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 71: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 72: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 73: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 74: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 75: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	27, // 76: spur.Catalog.GetMap:output_type -> spur.Map
+	31, // 77: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	33, // 78: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	36, // 79: spur.Catalog.Follow:output_type -> spur.Updates
+	47, // 80: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	68, // 81: spur.Catalog.Submit:output_type -> spur.Result
+	24, // 82: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 83: spur.Catalog.Pin:output_type -> spur.Empty
+	38, // 84: spur.Catalog.Report:output_type -> spur.Feeders
+	44, // 85: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	46, // 86: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	69, // 87: spur.Catalog.RepairTree:output_type -> spur.Commit
+	29, // 88: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	68, // 89: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	1,  // 90: spur.Catalog.RelayPin:output_type -> spur.Empty
+	24, // 91: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43, // 92: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 93: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	67, // [67:94] is the sub-list for method output_type
+	40, // [40:67] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name

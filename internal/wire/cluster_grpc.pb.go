@@ -21,28 +21,31 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_Begin_FullMethodName          = "/spur.Catalog/Begin"
-	Catalog_Describe_FullMethodName       = "/spur.Catalog/Describe"
-	Catalog_GetRepo_FullMethodName        = "/spur.Catalog/GetRepo"
-	Catalog_ListRepos_FullMethodName      = "/spur.Catalog/ListRepos"
-	Catalog_ListReadable_FullMethodName   = "/spur.Catalog/ListReadable"
-	Catalog_GetTeam_FullMethodName        = "/spur.Catalog/GetTeam"
-	Catalog_ListTeams_FullMethodName      = "/spur.Catalog/ListTeams"
-	Catalog_ListTokens_FullMethodName     = "/spur.Catalog/ListTokens"
-	Catalog_AwaitPush_FullMethodName      = "/spur.Catalog/AwaitPush"
-	Catalog_GetMap_FullMethodName         = "/spur.Catalog/GetMap"
-	Catalog_GetCheckpoints_FullMethodName = "/spur.Catalog/GetCheckpoints"
-	Catalog_GetAccess_FullMethodName      = "/spur.Catalog/GetAccess"
-	Catalog_Follow_FullMethodName         = "/spur.Catalog/Follow"
-	Catalog_Health_FullMethodName         = "/spur.Catalog/Health"
-	Catalog_Submit_FullMethodName         = "/spur.Catalog/Submit"
-	Catalog_ShardsHave_FullMethodName     = "/spur.Catalog/ShardsHave"
-	Catalog_Pin_FullMethodName            = "/spur.Catalog/Pin"
-	Catalog_Report_FullMethodName         = "/spur.Catalog/Report"
-	Catalog_Status_FullMethodName         = "/spur.Catalog/Status"
-	Catalog_Pace_FullMethodName           = "/spur.Catalog/Pace"
-	Catalog_RepairTree_FullMethodName     = "/spur.Catalog/RepairTree"
-	Catalog_ClaimScrub_FullMethodName     = "/spur.Catalog/ClaimScrub"
+	Catalog_Begin_FullMethodName           = "/spur.Catalog/Begin"
+	Catalog_Describe_FullMethodName        = "/spur.Catalog/Describe"
+	Catalog_GetRepo_FullMethodName         = "/spur.Catalog/GetRepo"
+	Catalog_ListRepos_FullMethodName       = "/spur.Catalog/ListRepos"
+	Catalog_ListReadable_FullMethodName    = "/spur.Catalog/ListReadable"
+	Catalog_GetTeam_FullMethodName         = "/spur.Catalog/GetTeam"
+	Catalog_ListTeams_FullMethodName       = "/spur.Catalog/ListTeams"
+	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
+	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
+	Catalog_GetMap_FullMethodName          = "/spur.Catalog/GetMap"
+	Catalog_GetCheckpoints_FullMethodName  = "/spur.Catalog/GetCheckpoints"
+	Catalog_GetAccess_FullMethodName       = "/spur.Catalog/GetAccess"
+	Catalog_Follow_FullMethodName          = "/spur.Catalog/Follow"
+	Catalog_Health_FullMethodName          = "/spur.Catalog/Health"
+	Catalog_Submit_FullMethodName          = "/spur.Catalog/Submit"
+	Catalog_ShardsHave_FullMethodName      = "/spur.Catalog/ShardsHave"
+	Catalog_Pin_FullMethodName             = "/spur.Catalog/Pin"
+	Catalog_Report_FullMethodName          = "/spur.Catalog/Report"
+	Catalog_Status_FullMethodName          = "/spur.Catalog/Status"
+	Catalog_Pace_FullMethodName            = "/spur.Catalog/Pace"
+	Catalog_RepairTree_FullMethodName      = "/spur.Catalog/RepairTree"
+	Catalog_ClaimScrub_FullMethodName      = "/spur.Catalog/ClaimScrub"
+	Catalog_RelaySubmit_FullMethodName     = "/spur.Catalog/RelaySubmit"
+	Catalog_RelayPin_FullMethodName        = "/spur.Catalog/RelayPin"
+	Catalog_RelayShardsHave_FullMethodName = "/spur.Catalog/RelayShardsHave"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -82,6 +85,10 @@ type CatalogClient interface {
 	RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
 	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
+	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
+	RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
+	RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
+	RelayShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error)
 }
 
 type catalogClient struct {
@@ -330,6 +337,36 @@ func (c *catalogClient) ClaimScrub(ctx context.Context, in *Scrubber, opts ...gr
 	return out, nil
 }
 
+func (c *catalogClient) RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Result)
+	err := c.cc.Invoke(ctx, Catalog_RelaySubmit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_RelayPin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) RelayShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShardsHaveResponse)
+	err := c.cc.Invoke(ctx, Catalog_RelayShardsHave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -367,6 +404,10 @@ type CatalogServer interface {
 	RepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
 	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
+	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
+	RelaySubmit(context.Context, *Command) (*Result, error)
+	RelayPin(context.Context, *PinRequest) (*Empty, error)
+	RelayShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -442,6 +483,15 @@ func (UnimplementedCatalogServer) RepairTree(context.Context, *RepairTreeRequest
 }
 func (UnimplementedCatalogServer) ClaimScrub(context.Context, *Scrubber) (*Scrubber, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimScrub not implemented")
+}
+func (UnimplementedCatalogServer) RelaySubmit(context.Context, *Command) (*Result, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelaySubmit not implemented")
+}
+func (UnimplementedCatalogServer) RelayPin(context.Context, *PinRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayPin not implemented")
+}
+func (UnimplementedCatalogServer) RelayShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayShardsHave not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -846,6 +896,60 @@ func _Catalog_ClaimScrub_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_RelaySubmit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Command)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelaySubmit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelaySubmit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelaySubmit(ctx, req.(*Command))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_RelayPin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelayPin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelayPin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelayPin(ctx, req.(*PinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_RelayShardsHave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitPushRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelayShardsHave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelayShardsHave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelayShardsHave(ctx, req.(*AwaitPushRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -932,6 +1036,18 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClaimScrub",
 			Handler:    _Catalog_ClaimScrub_Handler,
+		},
+		{
+			MethodName: "RelaySubmit",
+			Handler:    _Catalog_RelaySubmit_Handler,
+		},
+		{
+			MethodName: "RelayPin",
+			Handler:    _Catalog_RelayPin_Handler,
+		},
+		{
+			MethodName: "RelayShardsHave",
+			Handler:    _Catalog_RelayShardsHave_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -41,3 +41,20 @@ func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Results, 40)
 }
+
+func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
+	t.Parallel()
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 2}, Shards: 4, Replicas: 2,
+	})
+	gateway, leader := fleet.Members(harness.Gateway)[0], fleet.Leader(harness.Catalog)
+	harness.PushSearchable(t, gateway.Admin, spread("a/r", "before", 40))
+	fleet.Cut(gateway.Name, leader.Name)
+
+	require.NoError(t, gateway.Admin.PutRepo(t.Context(), "a/r", contract.Settings{Public: true}))
+	push := spread("b/r", "after", 40)
+	push.Wait = true
+	ack, err := gateway.Admin.Push(t.Context(), push)
+	require.NoError(t, err)
+	require.True(t, ack.Searchable)
+}

@@ -306,10 +306,13 @@ func (s *Server) tellLeader(f func(*leader.Leader)) (*wire.Empty, error) {
 	return &wire.Empty{}, r.asLeader(f)
 }
 
-func (r *replica) stale() bool {
+func (r *replica) stale() bool { return !r.grewWithin(electionAfter) }
+
+// grewWithin reports whether the log has had an entry in the last so long.
+func (r *replica) grewWithin(d time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.lastEntry) > electionAfter
+	return time.Since(r.lastEntry) <= d
 }
 
 // Status implements wire.CatalogServer.

@@ -53,6 +53,8 @@ type Client struct {
 	names                        *names
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
+	// reportFailed says that the last report didn't reach the leader.
+	reportFailed atomic.Bool
 	// damaged is the last long set of damaged repositories that a Begin returned.
 	damaged atomic.Pointer[wire.RepoSet]
 }
@@ -170,8 +172,9 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	}
 	// A push becomes visible without a shard that is down. Only the leader knows, and it usually says yes at once.
 	const longestPause = time.Second
+	shardsHave := orRelayed(c, wire.CatalogClient.ShardsHave, wire.CatalogClient.RelayShardsHave)
 	for pause := retryPause; ; pause = min(2*pause, longestPause) {
-		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, orUnlisted(c, wire.CatalogClient.ShardsHave), req)
+		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, orUnlisted(c, shardsHave), req)
 		if err != nil || resp.Have {
 			return visible, err
 		}
@@ -190,7 +193,9 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 
 // Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
-	return askLeader(ctx, c, wire.CatalogClient.Report, req)
+	feeders, err := askLeader(ctx, c, wire.CatalogClient.Report, req)
+	c.reportFailed.Store(err != nil)
+	return feeders, err
 }
 
 // RepairTree has a repository's tree checked, and rebuilt from the shards if it is bad. It
@@ -206,14 +211,14 @@ func (c *Client) Pace(ctx context.Context, req *wire.PaceRequest) (*wire.PaceRes
 
 // Pin holds the horizons back for a few seconds.
 func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, error) {
-	return askLeader(ctx, c, wire.CatalogClient.Pin, req)
+	return askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Pin, wire.CatalogClient.RelayPin), req)
 }
 
 // Submit runs a command once, however often it is retried. After an error with
 // the code unavailable it landed whole or not at all; after any other, not at all.
 func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	cmd.Id = wire.NewCommandID()
-	result, err := askLeader(ctx, c, wire.CatalogClient.Submit, cmd)
+	result, err := askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Submit, wire.CatalogClient.RelaySubmit), cmd)
 	if err != nil {
 		return nil, err
 	}

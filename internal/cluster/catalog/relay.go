@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// RelaySubmit implements wire.CatalogServer.
+func (s *Server) RelaySubmit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	return relay(ctx, s, wire.CatalogClient.Submit, cmd)
+}
+
+// RelayPin implements wire.CatalogServer.
+func (s *Server) RelayPin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, error) {
+	return relay(ctx, s, wire.CatalogClient.Pin, req)
+}
+
+// RelayShardsHave implements wire.CatalogServer.
+func (s *Server) RelayShardsHave(ctx context.Context, req *wire.AwaitPushRequest) (*wire.ShardsHaveResponse, error) {
+	return relay(ctx, s, wire.CatalogClient.ShardsHave, req)
+}
+
+// relay calls the leader, which passes nothing on in its turn. The call ends with the caller's, so a write that is abandoned is dropped as usual.
+func relay[Req, Resp any](ctx context.Context, s *Server, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
+	r, err := s.replica()
+	if err != nil {
+		return none, err
+	}
+	// A wait for a leader that has stopped writing would keep the caller from finding that this replica has taken over.
+	if !r.grewWithin(2 * heartbeat) {
+		return none, errNotLeader
+	}
+	return callLeader(ctx, r, method, req)
+}
