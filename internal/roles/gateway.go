@@ -130,7 +130,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
-	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
+	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())

@@ -39,6 +39,8 @@ var (
 type Trust struct {
 	identity    tls.Certificate
 	authorities []*x509.Certificate
+	// Signer has the same secrets.
+	Signer *Signer
 }
 
 // NewSecret returns a random cluster secret.
@@ -63,7 +65,7 @@ func NewTrust(secrets ...string) (*Trust, error) {
 	if len(secrets) == 0 {
 		return nil, errors.New("no cluster secret; make one with `openssl rand -hex 32`")
 	}
-	t := &Trust{}
+	t := &Trust{Signer: NewSigner(secrets[0], secrets[1:]...)}
 	for i, secret := range secrets {
 		authority, key, err := deriveAuthority(secret)
 		if err != nil {

@@ -2392,7 +2392,9 @@ type ExportCursor struct {
 	Places    []*ExportPlace `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
 	Oversized uint32         `protobuf:"varint,4,opt,name=oversized,proto3" json:"oversized,omitempty"`
 	// Some earlier request gave a location.
-	Found         bool `protobuf:"varint,5,opt,name=found,proto3" json:"found,omitempty"`
+	Found bool `protobuf:"varint,5,opt,name=found,proto3" json:"found,omitempty"`
+	// It shows that a gateway admitted this query, at this epoch and at the time in began.
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2460,6 +2462,13 @@ func (x *ExportCursor) GetFound() bool {
 		return x.Found
 	}
 	return false
+}
+
+func (x *ExportCursor) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 // ExportPlace is how far an export has got in a run of shards.
@@ -2775,13 +2784,14 @@ const file_search_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
 	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
 	"\aclasses\x18Z \x01(\rR\aclasses\x12\x12\n" +
-	"\x04hash\x18x \x01(\x06R\x04hash\"\xa9\x01\n" +
+	"\x04hash\x18x \x01(\x06R\x04hash\"\xc7\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
 	"\x06places\x18\x03 \x03(\v2\x11.spur.ExportPlaceR\x06places\x12\x1c\n" +
 	"\toversized\x18\x04 \x01(\rR\toversized\x12\x14\n" +
-	"\x05found\x18\x05 \x01(\bR\x05found\"u\n" +
+	"\x05found\x18\x05 \x01(\bR\x05found\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"u\n" +
 	"\vExportPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\"\n" +
 	"\x06partly\x18\x02 \x01(\v2\n" +

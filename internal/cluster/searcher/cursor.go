@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -123,4 +124,10 @@ func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Export again in parts, with org: or repo:.", "the export began over %.0f minutes ago", limits.ExportAge.Minutes())
 	}
 	return cursor, nil
+}
+
+// admission is the part of an export's cursor that is signed. A request that resumes skips the check of the query's cost,
+// and its age is taken from the cursor. Whoever changes the rest harms only their own export.
+func admission(cursor *wire.ExportCursor) string {
+	return fmt.Sprintf("export of query %x at epoch %d, begun at %d", cursor.Search.QueryHash, cursor.Search.Epoch, cursor.Began)
 }

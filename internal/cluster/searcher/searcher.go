@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -49,6 +50,8 @@ type Config struct {
 	Shards  fanout.Shards
 	// Queue is the gateway's.
 	Queue *admit.Queue
+	// Signer signs exports' cursors. With none, only this Searcher can resume its exports.
+	Signer *rpc.Signer
 }
 
 // Searcher is safe for concurrent use.
@@ -61,6 +64,9 @@ type Searcher struct {
 
 // New returns a Searcher.
 func New(config Config) *Searcher {
+	if config.Signer == nil {
+		config.Signer = rpc.NewSigner(rpc.NewSecret())
+	}
 	return &Searcher{Config: config, slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}
 }
 

@@ -1,0 +1,58 @@
+package searcher
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// endless is a world whose every round takes a second, finds nothing, and gets a little further.
+type endless struct{ *world }
+
+func (endless) HoldPin(context.Context, *wire.PinRequest) error { return nil }
+
+func (endless) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+	time.Sleep(time.Second)
+	scan := &wire.SearchResponse{Answered: req.Shards, Covered: append([]byte{1}, req.After...)}
+	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: &wire.Work{}}
+}
+
+func TestOnlyAnExportThatWasAdmittedCanBeResumed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := endless{newWorld(1, 0)}
+		export := func(signer *rpc.Signer, query, cursor string) (*api.ExportDone, error) {
+			gateway := New(Config{Catalog: w, Shards: w, Queue: admit.New(), Signer: signer})
+			return gateway.Export(t.Context(), nil, &api.ExportRequest{Query: query, Cursor: cursor, TimeoutMS: 1}, nil)
+		}
+		old := rpc.NewSigner("old")
+		first, err := export(old, w.query, "")
+		require.NoError(t, err)
+		require.NotEmpty(t, first.Cursor)
+		_, err = export(rpc.NewSigner("new", "old"), w.query, first.Cursor)
+		require.NoError(t, err, "another gateway resumes it, also while the secret is rotated")
+
+		const broad = `/\w{9}\d{9}/`
+		for query, change := range map[string]func(*wire.ExportCursor){
+			broad:   func(c *wire.ExportCursor) { c.Search.QueryHash = xxhash.Sum64String(broad) },
+			w.query: func(c *wire.ExportCursor) { c.Began++ },
+		} {
+			cursor := &wire.ExportCursor{}
+			require.True(t, unseal(first.Cursor, cursor))
+			change(cursor)
+			changed, err := formatCursor(cursor)
+			require.NoError(t, err)
+			_, err = export(old, query, changed)
+			require.True(t, api.HasCode(err, api.CodeInvalidRequest), "not refused: %v", err)
+		}
+	})
+}
