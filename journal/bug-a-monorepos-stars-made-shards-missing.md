@@ -1,15 +1,16 @@
-# A monorepo's stars made shards missing
+# A monorepo's stars make shards missing
 
-**How it showed.** On four shards and four cores, a repository of 5 million files went from 99 to 100 stars. Shards were missing for every caller for 8 to 14 s. The review of 688d9fc found it.
+This bug is still open.
 
-**Cause.** A change of settings rewrites each of the repository's locations in one step, on both twins at once. After 4 s the leader took them for stuck, and moved the visible epoch on without them.
+**How it showed.** On four shards and four cores, a repository of 5 million files went from 99 to 100 stars. Shards were missing for every caller for 8 to 14 s, and answers said so. The review of 688d9fc found it.
 
-**Fix.** A replica reports that it is at work on an entry, and the visible epoch then waits for its shard for up to 30 s. A replica that waits for a disk or a push doesn't say so.
+**Cause.** A change of settings rewrites each of the repository's locations in one step, on both twins at once. After 4 s the leader takes them for stuck, and moves the visible epoch on without them.
 
-Two better cures were weighed and not built. Staging the rewrite like a push needs a change of settings to be published later than it is logged, which a removal of readers must not be.
-Looking the settings up until the rewrite is done would touch each index that is keyed by readers, owner or rank.
+**A fix that failed.** A replica reported that it was at work on an entry, and the visible epoch waited for it for up to 30 s. In the same case, all 210 searches were then whole.
+But meanwhile no push became searchable and no removal of a reader took hold, and the change of stars itself got 503 after 15 s. That broke two promises to keep one, so it was undone.
+Ending the wait as soon as a push or another change is pending would help only a cluster that is idle.
 
-**Test.** `TestTheVisibleEpochWaitsForReplicasThatRewriteARepository`.
+**What would fix it.** The step must be short. A shard could look the new settings up until a rewrite in the background is done, which touches each index that is keyed by readers, owner or rank.
+Staging the rewrite like a push would publish a change later than it is logged, which a removal must not be.
 
-**Cost.** During the rewrite no push becomes searchable, and other changes of settings, removals included, wait for their answers. After 15 s they get 503, though they land.
-A rewrite of over 30 s still makes shards missing.
+**Test.** `TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository`, which is expected to fail.

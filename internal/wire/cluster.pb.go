@@ -2704,8 +2704,6 @@ type ReplicaReport struct {
 	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
-	// It is at work on the entry after applied, and waits for nothing else.
-	Applying      bool `protobuf:"varint,50,opt,name=applying,proto3" json:"applying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2808,13 +2806,6 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 		return x.OutdatedBytes
 	}
 	return 0
-}
-
-func (x *ReplicaReport) GetApplying() bool {
-	if x != nil {
-		return x.Applying
-	}
-	return false
 }
 
 // Assignment tells a shard process what to host.
@@ -3770,7 +3761,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
 	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion\"\xe0\x02\n" +
+	"\aversion\x18< \x01(\tR\aversion\"\xc4\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
@@ -3784,8 +3775,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12\x1a\n" +
-	"\bapplying\x182 \x01(\bR\bapplying\"\xa9\x01\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\"\xa9\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +

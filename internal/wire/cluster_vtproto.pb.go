@@ -2639,18 +2639,6 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Applying {
-		i--
-		if m.Applying {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.OutdatedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutdatedBytes))
 		i--
@@ -4451,9 +4439,6 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.OutdatedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutdatedBytes))
-	}
-	if m.Applying {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11314,26 +11299,6 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Applying", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Applying = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,8 +30,6 @@ type replica struct {
 	tasks sync.WaitGroup
 
 	received, applied atomic.Uint64
-	// applying says that the engine is at work on a step. One that rewrites a monorepo's locations takes seconds.
-	applying atomic.Bool
 	// proved is set once the folder's last entry is known to be the log's. Until then the
 	// replica neither answers, reports nor checkpoints.
 	proved atomic.Bool
@@ -205,9 +203,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 				return err
 			}
 		}
-		r.applying.Store(true)
 		err := r.engine.Apply(s.Step)
-		r.applying.Store(false)
 		gap, ok := errors.AsType[*shard.NoContentError](err)
 		if !ok {
 			return err
@@ -260,6 +256,6 @@ func (r *replica) report() *wire.ReplicaReport {
 	return &wire.ReplicaReport{
 		Shard: r.number, Received: r.received.Load(), Unstaged: slices.Sorted(maps.Keys(r.unstaged)), Applied: r.applied.Load(),
 		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes, Applying: r.applying.Load(),
+		OutdatedBytes: stats.OutdatedBytes,
 	}
 }

@@ -75,7 +75,7 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
 	l.noteExports(now, meta.ExportPins)
-	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter, workGrace)
+	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
 		l.marks = l.marks[1:]
 	}

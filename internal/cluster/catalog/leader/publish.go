@@ -13,9 +13,6 @@ const (
 	twinGrace = 500 * time.Millisecond
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
-	// workGrace is the same for a shard with a replica that is at work on an entry. A change of a repository's settings
-	// rewrites all its locations, on every replica at once. It leaves time for a push to be searchable within its minute.
-	workGrace = 30 * time.Second
 )
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
@@ -70,7 +67,7 @@ func (s *survey) staged(push *state.Pending) (some, all bool) {
 
 // visible returns the newest epoch at which searches won't have to wait for the log.
 func (s *survey) visible() uint64 {
-	everyReplica, everyShard, everyShardAtWork := s.meta.Epoch, s.meta.Epoch, s.meta.Epoch
+	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
 	for _, shard := range s.synced {
 		replicas, standing := shard.reports, shard.standing
 		var best uint64
@@ -82,9 +79,6 @@ func (s *survey) visible() uint64 {
 			everyShard = min(everyShard, best)
 			for _, replica := range replicas {
 				everyReplica = min(everyReplica, replica.GetApplied())
-				if replica.GetApplying() && replica.Applied == best {
-					everyShardAtWork = min(everyShardAtWork, best)
-				}
 			}
 		}
 	}
@@ -93,6 +87,5 @@ func (s *survey) visible() uint64 {
 	if s.deafFor(s.now) > 0 || s.listened() < applyGrace {
 		return visible
 	}
-	overdue := min(s.markBefore(s.now, applyGrace).head, everyShardAtWork)
-	return max(visible, overdue, s.markBefore(s.now, workGrace).head)
+	return max(visible, s.markBefore(s.now, applyGrace).head)
 }

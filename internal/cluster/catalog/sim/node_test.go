@@ -19,8 +19,6 @@ type node struct {
 	// A paused node does nothing. One that is stuck does all but stage the pushes in stuck.
 	paused bool
 	stuck  func(*wire.Push) bool
-	// A node that is rewriting is at work on the next change of access, and gets no further.
-	rewriting bool
 }
 
 type location struct {
@@ -90,10 +88,6 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	}
 	for _, u := range updates {
 		if slices.ContainsFunc(u.Published, func(seq uint64) bool { return slices.Contains(report.Unstaged, seq) }) {
-			break
-		}
-		if n.rewriting && len(u.Access) > 0 {
-			report.Applying = true
 			break
 		}
 		n.apply(r, u, shard)
