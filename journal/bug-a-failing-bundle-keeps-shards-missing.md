@@ -7,9 +7,9 @@
 **Fix.** Only in part: **this is still open.** A replica now reports such a push as unreadable once its access table says that the repository is deleted.
 
 Giving the push up after a time would free the shards, but a store with some hosts down looks the same, and damage is final: shards skip the push, later pushes lose their content, and the bundle is collected.
-It is safe only once the catalog keeps those bundles, and can push the repository again from them and its tree. Backups and the scrub would then have to pass an object that is kept and can't be read. That was not built.
-The same is missing for a repository that was given up before a whole replica came back.
+It is safe only once the catalog keeps those bundles, and [the refill](bug-a-returning-replica-healed-nothing.md) reads them. Backups and the scrub would then have to pass an object that is kept and can't be read.
+Content that the skipped push named by id in another repository would need keeping too. That was not built.
 
-**Test.** `TestDeletingItsRepositoryGivesUpABundleThatCannotBeRead`. `TestABundleThatCannotBeReadKeepsNoShardMissing` and `TestAReplicaThatReturnsHealsWhatWasGivenUp` are marked as known bugs.
+**Test.** `TestDeletingItsRepositoryGivesUpABundleThatCannotBeRead`. `TestABundleThatCannotBeReadKeepsNoShardMissing` is marked as a known bug.
 
 **Cost.** None.

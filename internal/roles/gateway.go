@@ -130,8 +130,11 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
-	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
-	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
+	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
+	cfg.Searcher = searches
+	cfg.Ingester = ingest.New(ingest.Config{
+		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
+	})
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())
 
@@ -139,6 +142,10 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	return p.serve(ctx, runFeeder, func(ctx context.Context) error {
 		defer stopBackend()
 		go cfg.Admin.Watch(backend, p.Log)
+		go cfg.Ingester.RefillDamaged(ctx, func(ctx context.Context) ([]string, error) {
+			status, err := catalogs.Status(ctx, &wire.Empty{})
+			return status.GetDamaged(), err
+		})
 		return server.Serve(ctx, listener, secure, f.stopNotice)
 	})
 }

@@ -2228,7 +2228,9 @@ type Commit struct {
 	// Identifies the request, so that a repeat of it can be told from a conflict.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The bytes by which its paths go past 256 each. Only gateways read it.
-	Overlength    uint64 `protobuf:"varint,5,opt,name=overlength,proto3" json:"overlength,omitempty"`
+	Overlength uint64 `protobuf:"varint,5,opt,name=overlength,proto3" json:"overlength,omitempty"`
+	// If a gateway pushed it again to heal its repository: the number of the client's push that it repeats.
+	RefillOf      uint64 `protobuf:"varint,6,opt,name=refill_of,json=refillOf,proto3" json:"refill_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2294,6 +2296,13 @@ func (x *Commit) GetDigest() []byte {
 func (x *Commit) GetOverlength() uint64 {
 	if x != nil {
 		return x.Overlength
+	}
+	return 0
+}
+
+func (x *Commit) GetRefillOf() uint64 {
+	if x != nil {
+		return x.RefillOf
 	}
 	return 0
 }
@@ -5052,7 +5061,7 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
-	"\x06repeat\x18d \x01(\bR\x06repeat\"\x87\x01\n" +
+	"\x06repeat\x18d \x01(\bR\x06repeat\"\xa4\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -5060,7 +5069,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1e\n" +
 	"\n" +
 	"overlength\x18\x05 \x01(\x04R\n" +
-	"overlength\"\xd7\x01\n" +
+	"overlength\x12\x1b\n" +
+	"\trefill_of\x18\x06 \x01(\x04R\brefillOf\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +

@@ -2172,6 +2172,11 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefillOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillOf))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Overlength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Overlength))
 		i--
@@ -5435,6 +5440,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.Overlength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Overlength))
+	}
+	if m.RefillOf != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefillOf))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11744,6 +11752,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Overlength |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillOf", wireType)
+			}
+			m.RefillOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillOf |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1838,6 +1838,8 @@ type LookupRequest struct {
 	// With text: whose work it is, and whether it goes behind searches, as in a View.
 	User       uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
 	Background bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
+	// Without text: ask every replica, and take in the folders that it has set aside. The response has no answered.
+	Anywhere bool `protobuf:"varint,33,opt,name=anywhere,proto3" json:"anywhere,omitempty"`
 	// As in View, for the entry at epoch.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	Hash          uint64 `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -1913,6 +1915,13 @@ func (x *LookupRequest) GetUser() uint64 {
 func (x *LookupRequest) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *LookupRequest) GetAnywhere() bool {
+	if x != nil {
+		return x.Anywhere
 	}
 	return false
 }
@@ -2735,7 +2744,7 @@ const file_search_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x04R\x05files\"\xda\x01\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\"\xf6\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
@@ -2745,7 +2754,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04user\x18\x1f \x01(\x04R\x04user\x12\x1e\n" +
 	"\n" +
 	"background\x18  \x01(\bR\n" +
-	"background\x12\x18\n" +
+	"background\x12\x1a\n" +
+	"\banywhere\x18! \x01(\bR\banywhere\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x12\n" +
 	"\x04hash\x18Z \x01(\x06R\x04hash\"o\n" +
 	"\x0eLookupResponse\x12\x1a\n" +

@@ -1758,6 +1758,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.Anywhere {
+		i--
+		if m.Anywhere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Background {
 		i--
 		if m.Background {
@@ -3100,6 +3112,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.User))
 	}
 	if m.Background {
+		n += 3
+	}
+	if m.Anywhere {
 		n += 3
 	}
 	if m.History != 0 {
@@ -8130,6 +8145,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Background = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Anywhere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Anywhere = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -107,12 +107,15 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchR
 func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupRequest {
 	return &wire.LookupRequest{
 		History: req.History, Epoch: req.Epoch, Hash: req.Hash, Wants: wants,
-		Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
+		Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background, Anywhere: req.Anywhere,
 	}
 }
 
 // Lookup implements Shards. A blob may come twice.
 func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.LookupResponse {
+	if req.Anywhere {
+		return s.lookUpAnywhere(ctx, req)
+	}
 	wants := byShard(req.Wants)
 	p := plan{rotation: req.Epoch, hedge: 4 * s.Hedge}
 	parts := scatter(ctx, s, p, wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {

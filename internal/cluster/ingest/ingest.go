@@ -46,8 +46,10 @@ type Blobs interface {
 type Config struct {
 	Catalog Catalog
 	Blobs   Blobs
-	Store   objstore.Store
-	Trees   *tree.Store
+	// FindAnywhere is a searcher.Searcher's. Only refills need it.
+	FindAnywhere func(ctx context.Context, at wire.Point, ids []blob.ID) map[blob.ID]*wire.Found
+	Store        objstore.Store
+	Trees        *tree.Store
 	// Recent gets each bundle once it is stored. Holder is the address at which feeders reach it.
 	Recent *bundle.Recent
 	Holder string

@@ -14,6 +14,8 @@ type Sender struct {
 	TokenHash []byte
 	// Confirm, if set, fails once a right has ended that the catalog doesn't know of.
 	Confirm func() error
+	// refills marks the gateway's own push of a damaged repository.
+	refills bool
 }
 
 // Owners are those that a token can push to, in lower case. Nil is the admin's, who can push anywhere.

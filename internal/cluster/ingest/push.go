@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	p := &push{
 		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
-		references: in.newReferences(sender.Owners, before.Point()),
+		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.GetShards()),
 	}
 	if err := limits.CheckSource(header.Source); err != nil {
@@ -113,6 +114,10 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		// It is logged, so that no write that was abandoned before it can land after it.
 		accept.Repeat, accept.Commit = true, &wire.Commit{Id: p.last.Id, Digest: p.last.Digest}
 		return p.submit(ctx, accept)
+	}
+	if p.sender.refills {
+		commit.Digest = p.last.Digest // The client's own push may yet be repeated.
+		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
 	accept.Occupied = p.fewerShards()

@@ -27,8 +27,12 @@ type references struct {
 	reuseEpoch uint64
 }
 
-func (in *Ingester) newReferences(owners Owners, at wire.Point) *references {
-	return &references{blobs: in.cfg.Blobs, mayLookUp: owners == nil, at: at, known: map[blob.ID]struct{}{}}
+func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
+	blobs := in.cfg.Blobs
+	if sender.refills {
+		blobs = anyReplica(in.cfg.FindAnywhere)
+	}
+	return &references{blobs: blobs, mayLookUp: sender.Owners == nil, at: at, known: map[blob.ID]struct{}{}}
 }
 
 // note takes a file that the push puts in its tree. A repeat stores nothing, so it needs no content.
@@ -97,7 +101,7 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 	if err != nil {
 		return nil, err
 	}
-	r := in.newReferences(owners, now.Point())
+	r := in.newReferences(Sender{Owners: owners}, now.Point())
 	for _, id := range ids {
 		r.need(ctx, id)
 	}

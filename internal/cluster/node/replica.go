@@ -189,6 +189,7 @@ func (r *replica) apply(s step) bool {
 // the push that brought the content may have been given up.
 func (r *replica) applyOrAwaitContent(s step) bool {
 	var lacking []*obstacle
+	borrowedFor := map[uint64]bool{}
 	defer func() {
 		for _, o := range lacking {
 			r.forget(o)
@@ -203,7 +204,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 				return err
 			}
 		}
-		err := r.engine.Apply(s.Step)
+		err := r.applyOrBorrow(s, borrowedFor)
 		gap, ok := errors.AsType[*shard.NoContentError](err)
 		if !ok {
 			return err

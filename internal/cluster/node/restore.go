@@ -74,8 +74,9 @@ func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
 func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 	contents, _ := shard.Inspect(r.dir) // It is nil if the folder or its manifest is lost.
 	list := kept.List
+	mayHaveWhatIsLost := contents != nil && (r.feed.predatesRecovery(contents.Position) || kept.LastLoss > contents.Epoch)
 	switch {
-	case errors.Is(r.unfit, errForeign), errors.Is(r.unfit, errTooOld) && contents != nil && r.feed.predatesRecovery(contents.Position):
+	case errors.Is(r.unfit, errForeign), errors.Is(r.unfit, errTooOld) && mayHaveWhatIsLost:
 		if err := aside.Move(r.dir); err != nil {
 			return err
 		}

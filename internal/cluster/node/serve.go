@@ -108,6 +108,9 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		if err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}
+		if req.Anywhere {
+			resp.Found = append(resp.Found, r.findSetAside(ctx, wants[r.number])...)
+		}
 	}
 	return resp, nil
 }

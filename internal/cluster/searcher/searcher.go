@@ -33,7 +33,9 @@ const (
 	leastCatalogTime = 500 * time.Millisecond
 	mostCatalogTime  = 2 * time.Second
 	lookupTimeout    = 3 * time.Second
-	digestTimeout    = 5 * time.Minute
+	// anywhereTimeout lets a replica read thousands of files from a disk.
+	anywhereTimeout = 30 * time.Second
+	digestTimeout   = 5 * time.Minute
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -185,7 +187,19 @@ func (j *job) want(id []byte) *wire.Want {
 func (s *Searcher) Lookup(ctx context.Context, at wire.Point, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	req := &wire.LookupRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Text: text}
+	return s.lookUp(ctx, at, ids, &wire.LookupRequest{Text: text})
+}
+
+// FindAnywhere returns those of the blobs that are live on any replica, or in a folder that one has set aside.
+func (s *Searcher) FindAnywhere(ctx context.Context, at wire.Point, ids []blob.ID) map[blob.ID]*wire.Found {
+	ctx, cancel := context.WithTimeout(ctx, anywhereTimeout)
+	defer cancel()
+	found, _ := s.lookUp(ctx, at, ids, &wire.LookupRequest{Anywhere: true})
+	return found
+}
+
+func (s *Searcher) lookUp(ctx context.Context, at wire.Point, ids []blob.ID, req *wire.LookupRequest) (found map[blob.ID]*wire.Found, complete bool) {
+	req.History, req.Epoch, req.Hash = at.Cluster.History(), at.Epoch, at.Hash
 	var asked []uint32
 	for _, id := range ids {
 		shard := id.Shard(at.Cluster.Shards)

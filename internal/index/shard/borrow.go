@@ -6,39 +6,34 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wire"
 )
 
-// borrowContent indexes again the live blobs that have lost their content, from the segments of other folders.
+// Lost content can be indexed again from the segments of other folders, which are called donors.
 // A blob's id stands for its bytes in any history, so those may be of a replica that a recovery has ended.
-func (s *Shard) borrowContent(folders []string) error {
+
+// borrowContent takes from donors the live blobs that have lost their content.
+func (s *Shard) borrowContent(donors []string) error {
 	return s.call(context.Background(), func(ctx context.Context) error {
 		snap, err := s.snapshot()
 		if err != nil {
 			return err
 		}
 		defer snap.Release()
-		wanted := snap.lackingContent()
-		for _, folder := range folders {
-			dir := disk.Local().Path(folder)
-			names, err := dir.Disk.List(dir.Name)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			for _, name := range names {
-				if len(wanted) == 0 || filepath.Ext(name) != segmentExt {
-					continue
-				}
-				if err := s.borrowFrom(ctx, dir.Join(name), wanted); err != nil {
-					return err
-				}
-			}
+		added := newContent{shard: s}
+		err = readDonors(ctx, donors, snap.lackingContent(), func(file *classifier) error {
+			return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
+		})
+		if err != nil {
+			return err
 		}
-		return nil
+		return added.flush(ctx)
 	})
 }
 
@@ -59,15 +54,96 @@ func (v *version) lackingContent() map[blob.ID]*classifier {
 	return lacking
 }
 
-// borrowFrom adds the wanted blobs that one segment has in good order, and takes them off that list.
-func (s *Shard) borrowFrom(ctx context.Context, path disk.Path, wanted map[blob.ID]*classifier) error {
+// BorrowFor takes from donors the content that a staged push names and the shard lacks, as far as they have it.
+func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		s.write.Lock()
+		p := s.staged[seq]
+		s.write.Unlock()
+		if p == nil {
+			return nil
+		}
+		snap, err := s.snapshot()
+		if err != nil {
+			return err
+		}
+		defer snap.Release()
+		waiting, wanted := p.copyUnclassified(), map[blob.ID]*classifier{}
+		var ops []*wire.Op
+		for id := range waiting {
+			wanted[id], ops = newClassifier(snap.version, id), append(ops, &wire.Op{Blob: id[:]})
+		}
+		added := newContent{shard: s}
+		err = readDonors(ctx, donors, wanted, func(file *classifier) error {
+			file.setText(file.doc)
+			for _, e := range waiting[file.id] {
+				file.classify(&e) // This only gathers the grammars and tiers.
+			}
+			return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
+		})
+		if err == nil {
+			err = added.flush(ctx)
+		}
+		if err == nil {
+			_, err = s.classifyAwaited(ctx, p, nil, ops)
+		}
+		if err != nil {
+			return err
+		}
+		return s.packEvents(ctx, p, false)
+	})
+}
+
+func (p *stagedPush) copyUnclassified() map[blob.ID][]locations.Event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	events := make(map[blob.ID][]locations.Event, len(p.unclassified))
+	for id, own := range p.unclassified {
+		events[id] = slices.Clone(own)
+	}
+	return events
+}
+
+// FindInDonors returns those of some blobs that BorrowFor could take.
+func FindInDonors(ctx context.Context, donors []string, ids []blob.ID) (found []blob.ID, err error) {
+	wanted := map[blob.ID]*classifier{}
+	for _, id := range ids {
+		wanted[id] = &classifier{id: id}
+	}
+	err = readDonors(ctx, donors, wanted, func(file *classifier) error {
+		found = append(found, file.id)
+		return nil
+	})
+	return found, err
+}
+
+// readDonors reads into its classifier's doc each wanted blob that a donor has in good order, and takes it off that list.
+func readDonors(ctx context.Context, donors []string, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
+	for _, folder := range donors {
+		dir := disk.Local().Path(folder)
+		names, err := dir.Disk.List(dir.Name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range names {
+			if len(wanted) == 0 || filepath.Ext(name) != segmentExt {
+				continue
+			}
+			if err := readDonor(ctx, dir.Join(name), wanted, use); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func readDonor(ctx context.Context, path disk.Path, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
 	donor, err := segment.Open(path)
 	if err != nil {
 		slog.Warn("passing over a segment that might have had lost content", "reason", err)
 		return nil
 	}
 	defer donor.Release()
-	added := newContent{shard: s}
 	borrow := func(id blob.ID, file *classifier) error {
 		defer file.free()
 		var found bool
@@ -80,15 +156,15 @@ func (s *Shard) borrowFrom(ctx context.Context, path disk.Path, wanted map[blob.
 			return nil
 		})
 		if damage != nil || !found {
-			return nil
+			return ctx.Err()
 		}
 		delete(wanted, id)
-		return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
+		return use(file)
 	}
 	for id, file := range wanted {
 		if err := borrow(id, file); err != nil {
 			return err
 		}
 	}
-	return added.flush(ctx)
+	return nil
 }

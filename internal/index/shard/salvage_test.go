@@ -99,3 +99,25 @@ func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing
 		}
 	}
 }
+
+func TestAPushBorrowsTheContentThatAnotherFolderHas(t *testing.T) {
+	files := map[string]string{"a.go": "func alpha() {}\n", "b.bin": "\x00beta"}
+	other := newWorld(t, 1)
+	other.push(1, map[string]string{"a.txt": files["a.go"], "b.bin": files["b.bin"]})
+	donors := []string{filepath.Join(t.TempDir(), "absent"), other.checkpoint(other.shards[0])}
+
+	w := newWorld(t, 1)
+	w.setWord(1, public)
+	p := w.newPush(1, files)
+	clear(p.sent)
+	w.stage(p, p.ops)
+	ids := []blob.ID{blob.ID(p.ops[0].Blob), blob.ID(p.ops[1].Blob)}
+	found, err := FindInDonors(t.Context(), donors, append(ids, blob.ID{1}))
+	require.NoError(t, err)
+	require.ElementsMatch(t, ids, found)
+
+	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, donors))
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	require.Equal(t, []string{"1:a.go"}, w.find("symbol:alpha", admin))
+	require.Equal(t, []string{"1:b.bin"}, w.find("is:binary", admin))
+}

@@ -44,6 +44,17 @@ func said(value *bool) Attributes {
 	}
 }
 
+// Unpack undoes PackAttributes.
+func (a Attributes) Unpack() api.Attributes {
+	given := func(shift int) *bool {
+		if a.property(shift, true) != a.property(shift, false) {
+			return nil
+		}
+		return new(a.property(shift, false))
+	}
+	return api.Attributes{Vendored: given(vendoredShift), Generated: given(generatedShift), Test: given(testShift), Language: a.Override(Class{}).Language}
+}
+
 // Override returns a class with all that the attributes say in place of its own.
 func (a Attributes) Override(class Class) Class {
 	class.Vendored = a.property(vendoredShift, class.Vendored)

@@ -80,6 +80,26 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	require.True(t, damaged(0))
 }
 
+func TestARefillIsNoRivalToAClientsPush(t *testing.T) {
+	h := newHistory(t)
+	lost := h.push("o/r", "c1", 0)
+	h.lose(lost, 1)
+	accept := func(commit *wire.Commit, replaces bool) {
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+			Name: "o/r", Repo: 1, PushNumber: 1, Commit: commit, Replaces: replaces,
+		}}})
+	}
+	digest := h.repo("o/r").Acknowledged.Digest
+	for range 2 { // Each of two gateways sends one.
+		accept(&wire.Commit{Id: "c1", Digest: digest, RefillOf: 1}, true)
+		require.EqualValues(t, 2, h.repo("o/r").Acknowledged.Number)
+	}
+	accept(&wire.Commit{Id: "c2"}, false)
+	last := h.repo("o/r").Acknowledged
+	require.Equal(t, "c2", last.Id)
+	require.False(t, followsLast(&wire.Accept{PushNumber: 1}, last))
+}
+
 func TestAPushOfADeletedRepositoryCanBeGivenUp(t *testing.T) {
 	h := newHistory(t)
 	first, second := h.push("o/r", "c1", 0), h.push("o/r", "c2", 0)

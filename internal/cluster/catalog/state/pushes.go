@@ -155,7 +155,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		return errChangedMeanwhile(c.Name)
 	}
 	last := repo.GetAcknowledged()
-	if c.Repeat || repo.GetId() != c.Repo || last.GetNumber() != c.PushNumber {
+	if c.Repeat || repo.GetId() != c.Repo || !followsLast(c, last) {
 		if isAcknowledged(repo, c.Commit) {
 			return t.acceptRepeat(repo, c, askedAt, result) // Or a twin of this request got there first.
 		}
@@ -203,6 +203,13 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	t.update.Accepted = append(t.update.Accepted, push)
 	result.Repo, result.PushNumber = repo.Id, c.Commit.Number
 	return nil
+}
+
+// followsLast reports whether a push was resolved against the files of a repository's last commit, which
+// may be nil. A refill changes no file, so it is no rival to a client's push.
+func followsLast(c *wire.Accept, last *wire.Commit) bool {
+	onlyRefilledSince := last.GetRefillOf() != 0 && last.RefillOf <= c.PushNumber && c.Commit.GetRefillOf() == 0
+	return c.PushNumber == last.GetNumber() || onlyRefilledSince
 }
 
 func errChangedMeanwhile(name string) *api.Error {

@@ -85,7 +85,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 // round again, which in a stream of other pushes it might do without end.
 func (t *txn) wouldChange(c *wire.Accept) bool {
 	repo := t.repoNamed(c.Name)
-	if c.Repeat || repo.GetAcknowledged().GetNumber() != c.PushNumber {
+	if c.Repeat || !followsLast(c, repo.GetAcknowledged()) {
 		return isAcknowledged(repo, c.Commit) && changesSource(repo, c.Source)
 	}
 	return true

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// damagedCluster says that every repository needs a full push, and only records the one that comes.
+type damagedCluster struct {
+	*cluster
+	lacksContent bool
+	// afterRead runs once, after the first read of the repository.
+	afterRead func()
+	accept    *wire.Accept
+}
+
+func (d *damagedCluster) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	resp, err := d.cluster.GetRepo(ctx, req)
+	resp.NeedsFullPush = true
+	if do := d.afterRead; do != nil {
+		d.afterRead = nil
+		do()
+	}
+	return resp, err
+}
+
+func (d *damagedCluster) findAnywhere(_ context.Context, _ wire.Point, ids []blob.ID) map[blob.ID]*wire.Found {
+	found := map[blob.ID]*wire.Found{}
+	if !d.lacksContent {
+		for _, id := range ids {
+			found[id] = &wire.Found{}
+		}
+	}
+	return found
+}
+
+func (d *damagedCluster) Submit(_ context.Context, command *wire.Command) (*wire.Result, error) {
+	d.accept = command.GetAccept()
+	return &wire.Result{}, nil
+}
+
+func (d *damagedCluster) refill(t *testing.T) error {
+	cfg := d.cfg
+	cfg.Catalog, cfg.FindAnywhere = d, d.findAnywhere
+	return New(cfg).Refill(t.Context(), full("").Repo)
+}
+
+func (c *cluster) entriesOf(t *testing.T, commit *wire.Commit) (entries []tree.Entry) {
+	for entry, err := range c.cfg.Trees.Open(commit.Tree).Scan(t.Context()) {
+		require.NoError(t, err)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func TestARefillIsTheSameCommitWithEveryKindOfFile(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("plain", "a"), inline("empty", ""), api.PushLine{Path: "link", Symlink: true}, api.PushLine{Path: "huge", Oversized: true})
+	c.must(change("c1", "c2"), api.PushLine{
+		PathBase64: []byte("caf\xe9"), Content: new("b"), Attributes: api.Attributes{Vendored: new(false), Test: new(true), Language: "c++"},
+	})
+	last := c.accepts[1].Commit
+
+	d := &damagedCluster{cluster: c}
+	require.NoError(t, d.refill(t))
+	require.True(t, d.accept.Replaces)
+	require.NotZero(t, d.accept.ReuseEpoch)
+	require.Equal(t, last.Number, d.accept.Commit.RefillOf)
+	require.Equal(t, []any{last.Id, last.Digest, last.Number}, []any{d.accept.Commit.Id, d.accept.Commit.Digest, d.accept.PushNumber})
+	require.Equal(t, c.entriesOf(t, last), c.entriesOf(t, d.accept.Commit))
+}
+
+func TestARefillNeedsAllContentAndLandsOnNoLaterCommit(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("plain", "a"))
+	d := &damagedCluster{cluster: c, lacksContent: true}
+	require.Equal(t, api.CodeMissingBlobs, outcome(d.refill(t)))
+	require.Equal(t, 1, c.objects("bundle"))
+
+	d.lacksContent = false
+	d.afterRead = func() { c.must(full("c2"), inline("plain", "b")) }
+	require.Equal(t, api.CodeBaseMismatch, outcome(d.refill(t)))
+	require.Nil(t, d.accept)
+}
