@@ -20,33 +20,11 @@ import (
 // What is lost for good may be withheld, if the answer says so. Nothing else may be left out, mixed or leaked.
 func TestAnswersStayRightWhileDataIsLostForGood(t *testing.T) {
 	for name, isLost := range map[string]func(path, content string) bool{
-		"segments":  func(_, content string) bool { return strings.Contains(content, "spurseg\n") },
-		"locations": func(_, content string) bool { return strings.HasPrefix(content, "SPURLOC") },
-		"bundles":   func(path, _ string) bool { return strings.Contains(path, ".bundle.") },
+		"segments": func(_, content string) bool { return strings.Contains(content, "spurseg\n") },
+		"bundles":  func(path, _ string) bool { return strings.Contains(path, ".bundle.") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, shape := t.TempDir(), minimal(2, 1)
-			shape.StoreFlags = []string{"--store", store}
-			tr := begin(t, 70, shape, func(config *checker.Config) { config.MayLoseData = true })
-			// The load soon replaces its own files. These two stay damaged until they are pushed again.
-			early, late := spread("early/r", "early", 100), spread("late/r", "late", 100)
-			tr.push(early)
-			time.Sleep(long) // so that the first bundles are collected, and can't stand in
-
-			victim := tr.Members(harness.Shard)[0]
-			victim.Kill()
-			// These pushes have no copy but their bundles.
-			tr.push(late)
-			tr.works()
-			gateway := tr.Members(harness.Gateway)[0]
-			gateway.Kill() // It keeps the newest bundles in memory.
-			require.NoError(t, os.RemoveAll(victim.Dir))
-			for path := range harness.Files(store) {
-				if content, err := os.ReadFile(path); err == nil && isLost(path, string(content)) {
-					_ = os.Remove(path) // It may have been collected meanwhile.
-				}
-			}
-			tr.StartAll()
+			tr, unchanged := loseOnlyCopies(t, true, isLost)
 			tr.Await("the loss to be logged", func(context.Context) error {
 				if tr.status().DamagedRepos == 0 {
 					return errors.New("no repository is damaged")
@@ -54,11 +32,48 @@ func TestAnswersStayRightWhileDataIsLostForGood(t *testing.T) {
 				return nil
 			})
 			time.Sleep(long) // so that every shard has given up what it lost, and the load has met it
-			for _, push := range []contract.Push{early, late} {
+			for _, push := range unchanged {
 				tr.push(push)
 				tr.finds("repo:"+push.Repo, len(push.Files))
 			}
 			require.Contains(t, tr.judge().Partial, contract.ReasonDamaged)
 		})
 	}
+}
+
+func TestNothingIsWithheldIfOnlyLocationsAreLost(t *testing.T) {
+	tr, unchanged := loseOnlyCopies(t, false, func(_, content string) bool { return strings.HasPrefix(content, "SPURLOC") })
+	for _, push := range unchanged {
+		tr.finds("repo:"+push.Repo, len(push.Files))
+	}
+	tr.servesFor(long)
+	require.Contains(t, tr.Members(harness.Shard)[0].Log(), "rebuilding a shard's lost locations")
+	require.NotContains(t, tr.judge().Partial, contract.ReasonDamaged)
+}
+
+// loseOnlyCopies empties the disk of a process whose shards have no twins, and removes some objects of the store.
+func loseOnlyCopies(t *testing.T, mayLoseData bool, isLost func(path, content string) bool) (tr *trial, unchanged []contract.Push) {
+	store, shape := t.TempDir(), minimal(2, 1)
+	shape.StoreFlags = []string{"--store", store}
+	tr = begin(t, 70, shape, func(config *checker.Config) { config.MayLoseData = mayLoseData })
+	// The load soon replaces its own files. These two stay as they are.
+	early, late := spread("early/r", "early", 100), spread("late/r", "late", 100)
+	tr.push(early)
+	time.Sleep(long) // so that the first bundles are collected, and can't stand in
+
+	victim := tr.Members(harness.Shard)[0]
+	victim.Kill()
+	// These pushes have no copy but their bundles.
+	tr.push(late)
+	tr.works()
+	gateway := tr.Members(harness.Gateway)[0]
+	gateway.Kill() // It keeps the newest bundles in memory.
+	require.NoError(t, os.RemoveAll(victim.Dir))
+	for path := range harness.Files(store) {
+		if content, err := os.ReadFile(path); err == nil && isLost(path, string(content)) {
+			_ = os.Remove(path) // It may have been collected meanwhile.
+		}
+	}
+	tr.StartAll()
+	return tr, []contract.Push{early, late}
 }
