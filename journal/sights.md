@@ -48,7 +48,7 @@ Mean µs for 500 ordinary queries on that shard, with the prototype, on a shared
 | 450 private repositories | 874 → 928 | 638 → 795 |
 | 11,000 | 801 → 865 | 552 → 860 |
 
-A list is now opened to be counted. That wasn't measured on a shard that outgrows its cache. Sights take up to 240 MiB in a process.
+A list is now opened to be counted. That wasn't measured on a shard that outgrows its cache. Sights take up to 272 MiB in a process.
 
 ## What remains
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -35,6 +37,8 @@ type Run struct {
 	labelsByKind [kinds]atomic.Pointer[labelSet]
 	// publicSight is made by the first call of PublicSight.
 	publicSight     *Sight
+	largeListsMade  sync.Once
+	largeLists      *roaring.Bitmap
 	publicSightMade sync.Once
 
 	data      []byte

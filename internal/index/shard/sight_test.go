@@ -180,6 +180,7 @@ func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
 	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sight built")
 
 	t.Run("a deadline stops it, and the next request goes on", func(t *testing.T) {
+		w := manyOwnFiles(t)
 		late := member(1, 21)
 		late.Deadline = time.Now()
 		tries := 1
@@ -192,12 +193,14 @@ func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
 		w.check(all(w.now("abcd")), member(1, 21))
 	})
 	t.Run("a request that is cancelled stops", func(t *testing.T) {
+		w := manyOwnFiles(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		_, err := scan.Search(ctx, w.shards, req, member(1, 22))
 		require.ErrorIs(t, err, context.Canceled)
 	})
 	t.Run("requests share the work", func(t *testing.T) {
+		w := manyOwnFiles(t)
 		work := make([]time.Duration, 8)
 		var requests sync.WaitGroup
 		for i := range work {
@@ -210,6 +213,43 @@ func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
 		}
 		require.Less(t, sum, 2*whole)
 	})
+}
+
+func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
+	w := newWorld(t, 1)
+	random := rand.New(rand.NewPCG(3, 4))
+	w.setWord(1, access.Public(1, 0))
+	w.push(1, babbledFiles(random, 50))
+	// Lists 1 and 2 are large. Each of the others has a few files, and list 6 is nobody's.
+	for list, files := range map[uint32]int{1: 3000, 2: 2500, 3: 5, 4: 5, 5: 5, 6: 5} {
+		w.setWord(10+list, access.Private(list))
+		w.push(10+list, babbledFiles(rand.New(rand.NewPCG(uint64(list), 4)), files))
+	}
+	w.expire()
+	w.settle(w.shards[0])
+
+	req := &wire.SearchRequest{View: w.now("content:absent")}
+	first := cost.Total(w.search(req, member(1, 2, 3)).Work)
+	for _, caller := range []scan.Run{member(1, 2, 4), member(1, 5), member(2), member(1, 2, 3, 4, 5, 6)} {
+		require.Less(t, cost.Total(w.search(req, caller).Work), first/20)
+		for _, source := range []string{"abcd", "path:ab", "content:bcd -path:ca"} {
+			w.check(all(w.now(source)), caller)
+		}
+	}
+}
+
+func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
+	knownbug.Expect(t, "files that many callers read through many small reader lists are indexed in memory again for each caller")
+	w := newWorld(t, 1)
+	w.push(1, babbledFiles(rand.New(rand.NewPCG(5, 5)), 50))
+	for list, files := range map[uint32]int{1: 1500, 2: 1500, 3: 1500, 4: 5, 5: 5} {
+		w.setWord(10+list, access.Private(list))
+		w.push(10+list, babbledFiles(rand.New(rand.NewPCG(uint64(list), 5)), files))
+	}
+	w.settle(w.shards[0])
+	req := &wire.SearchRequest{View: w.now("content:absent")}
+	first := cost.Total(w.search(req, member(1, 2, 3, 4)).Work)
+	require.Less(t, cost.Total(w.search(req, member(1, 2, 3, 5)).Work), first/20)
 }
 
 // withdrawals are the ways in which a secret that member(1) could read becomes one that they can't.
