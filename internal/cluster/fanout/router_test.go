@@ -123,3 +123,9 @@ func TestRequestsWaitBrieflyForTheFirstMap(t *testing.T) {
 		require.Equal(t, judged{late: all, took: firstMapWait / 2}, judge(t, never, time.Minute, 0))
 	})
 }
+
+func TestASurveyBeforeTheFirstMapFindsNoShard(t *testing.T) {
+	pool := rpc.NewPool(nil)
+	defer pool.Close()
+	require.Empty(t, NewRouter(pool).Survey(t.Context(), wire.Point{}))
+}

@@ -22,7 +22,11 @@ type Holders struct {
 func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	routes := *r.routes.Load()
+	known := r.routes.Load()
+	if known == nil {
+		return nil // This gateway has had no map yet.
+	}
+	routes := *known
 	wants := map[*Peer][]*wire.Want{}
 	var anyBlob blob.ID
 	for shard, route := range routes {

@@ -10,8 +10,9 @@ import (
 // The edges of a whole word, spelled as ripgrep spells them. Go's \b won't do: it knows only ASCII, and needs a word on one side.
 const (
 	// WordStart matches where no letter, digit, mark or _ comes before, and WordEnd where none follows.
-	WordStart = `\b{start-half}`
-	WordEnd   = `\b{end-half}`
+	// Go's parser refuses \y, so a server that doesn't know them gives an error, and not an empty answer.
+	WordStart = `\y{start-half}`
+	WordEnd   = `\y{end-half}`
 )
 
 // edgeGroups names the empty groups that stand for the edges while Go's parser reads a regex.

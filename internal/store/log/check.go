@@ -3,31 +3,34 @@ package log
 import (
 	"context"
 	"fmt"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// CheckHead returns ErrDamaged unless a member's own head names an entry that it has whole. Each member
+// CheckHead returns ErrDamaged unless a member's own head names its last entry, and it has that whole. Each member
 // compares the head by itself, so one whose head has gone bad stores no later entry, and doesn't know.
 func CheckHead(ctx context.Context, member Ranger) error {
 	found, err := member.Range(ctx, &pb.RangeRequest{Key: headKey, Serializable: true})
-	if err != nil || len(found.Kvs) == 0 {
+	if err != nil {
 		return err
 	}
 	head, err := decodeHead(found.Kvs)
 	if err != nil {
 		return err
 	}
-	found, err = member.Range(ctx, &pb.RangeRequest{Key: entryKey(head.Epoch), Revision: found.Header.GetRevision(), Serializable: true})
-	if err != nil {
+	fromHead := &pb.RangeRequest{
+		Key: entryKey(head.Epoch), RangeEnd: entryKey(math.MaxUint64), Limit: 2, Revision: found.Header.GetRevision(), Serializable: true,
+	}
+	if found, err = member.Range(ctx, fromHead); err != nil {
 		return err
 	}
-	var entry Entry
+	var last Entry
 	if len(found.Kvs) > 0 {
-		entry, err = decodeEntry(found.Kvs[0])
+		last, err = decodeEntry(found.Kvs[len(found.Kvs)-1])
 	}
-	if err == nil && entry.Position != head {
-		err = fmt.Errorf("%w: its head names no entry", ErrDamaged)
+	if err == nil && last.Position != head {
+		err = fmt.Errorf("%w: its head doesn't name its last entry", ErrDamaged)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package log_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,34 @@ func TestOneMembersBadValueIsPassedOver(t *testing.T) {
 			requireState(t, badFirst(), want[2].Position, "start")
 		})
 	}
+}
+
+// directRanger reads as a member reads its own keys.
+type directRanger struct{ pb.KVClient }
+
+func (r directRanger) Range(ctx context.Context, req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return r.KVClient.Range(ctx, req)
+}
+
+// A bad bit in the key of the newest head leaves a member the head before, or none.
+func TestAHeadThatIsBehindTheLastEntryIsDamaged(t *testing.T) {
+	t.Parallel()
+	pool, addr := startEtcd(t)
+	l, kv, key := log.NewEtcd(pool, []string{addr}), pb.NewKVClient(pool.Conn(addr)), []byte("/spur/head")
+	check := func() error { return log.CheckHead(t.Context(), directRanger{kv}) }
+	require.NoError(t, check())
+	first, err := l.Append(t.Context(), log.Position{}, []byte("one"), nil)
+	require.NoError(t, err)
+	older, err := kv.Range(t.Context(), &pb.RangeRequest{Key: key})
+	require.NoError(t, err)
+	_, err = l.Append(t.Context(), first.Position, []byte("two"), nil)
+	require.NoError(t, err)
+	require.NoError(t, check())
+
+	_, err = kv.Put(t.Context(), &pb.PutRequest{Key: key, Value: older.Kvs[0].Value})
+	require.NoError(t, err)
+	require.ErrorIs(t, check(), log.ErrDamaged)
+	_, err = kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: key})
+	require.NoError(t, err)
+	require.ErrorIs(t, check(), log.ErrDamaged)
 }
