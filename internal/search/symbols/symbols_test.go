@@ -131,6 +131,9 @@ func TestRepetitionsNeedLittleStackAndTime(t *testing.T) {
 
 // Comparing the two names once for each macro would take hours.
 func TestLongNamesAreNotComparedAgainAndAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, names of this length take over ten minutes")
+	}
 	name := "__" + strings.Repeat("a", 16<<20)
 	text := "class " + name + " { " + name + "()" + strings.Repeat(" B()", 4<<20) + "; };\nint after() {}\n"
 	if found := Find(C, []byte(text), nil); len(found) != 1 {
