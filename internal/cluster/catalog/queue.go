@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,20 +108,28 @@ func (q *queue) take(limit int, membersMoved func(*wire.Command) int) (commands 
 		commands = append(commands, t.cmd)
 		q.sent[string(t.cmd.Id)] = append(q.sent[string(t.cmd.Id)], t)
 	}
-	return repeatsLast(commands)
+	slices.SortStableFunc(commands, func(a, b *wire.Command) int { return cmp.Compare(turnOf(a), turnOf(b)) })
+	return commands
 }
 
-// repeatsLast keeps a stream of repeated pushes from overtaking every other write to their repository.
-func repeatsLast(commands []*wire.Command) []*wire.Command {
-	var others, repeats []*wire.Command
-	for _, cmd := range commands {
-		if cmd.GetAccept().GetRepeat() {
-			repeats = append(repeats, cmd)
-		} else {
-			others = append(others, cmd)
-		}
+// The turns in an entry. Its commands are all in flight together, so callers could have seen any order.
+const (
+	// An embargo goes by the teams before its entry. With a push between two joins, the second
+	// would hold back the members of the first, whose answer doesn't wait for that push.
+	teamsTurn = iota
+	usualTurn
+	// A stream of repeated pushes must not overtake every other write to their repository.
+	repeatsTurn
+)
+
+func turnOf(cmd *wire.Command) int {
+	switch {
+	case cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil || cmd.GetDraftTeam() != nil:
+		return teamsTurn
+	case cmd.GetAccept().GetRepeat():
+		return repeatsTurn
 	}
-	return append(others, repeats...)
+	return usualTurn
 }
 
 func (q *queue) empty() bool {

@@ -25,3 +25,25 @@ func TestAnEntryMovesFewMembersOfTeams(t *testing.T) {
 	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return state.MembersAtOnce }), 2)
 	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }), 1)
 }
+
+// Were the push between them, the second join would hold back the first one's member, whose answer waits for nothing.
+func TestNoPushComesBetweenTheJoinsOfAnEntry(t *testing.T) {
+	commands := map[string]*wire.Command{
+		"join":    {Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: "a"}}},
+		"repeat":  acceptCommand(&wire.Accept{Repeat: true}),
+		"push":    acceptCommand(&wire.Accept{}),
+		"draft":   {Kind: &wire.Command_DraftTeam{DraftTeam: &wire.DraftTeam{}}},
+		"grant":   {Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{}}},
+		"another": {Kind: &wire.Command_ChangeTeam{ChangeTeam: &wire.ChangeTeam{Name: "b"}}},
+	}
+	q := newQueue()
+	for _, id := range []string{"join", "repeat", "push", "draft", "grant", "another"} {
+		commands[id].Id = []byte(id)
+		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: commands[id]})
+	}
+	var order []string
+	for _, cmd := range q.take(usualCommands, func(*wire.Command) int { return 0 }) {
+		order = append(order, string(cmd.Id))
+	}
+	require.Equal(t, []string{"join", "draft", "another", "push", "grant", "repeat"}, order)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -191,6 +192,28 @@ func pendingRemoval(t *testing.T, dir string, members ...string) (h *history, se
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setReaders("o/r", "team:t"), setTeam("t", members...))
 	h.publish(h.push("o/r", "c1", 0))
 	return h, h.push("o/r", "c2", 0)
+}
+
+func TestADeletionEndsAWaitOnlyOnceSearchesSeeIt(t *testing.T) {
+	h, _ := pendingRemoval(t, t.TempDir(), "alice")
+	require.Equal(t, "1#2", h.awaited(setTeam("t", "alice", "bob")))
+	ask := func() (err error) {
+		h.view(func(v *View) {
+			var searchable bool
+			searchable, err = v.Searchable(&wire.AwaitPushRequest{Repo: 1, PushNumber: 2})
+			require.False(t, searchable)
+		})
+		return err
+	}
+
+	deletion := &wire.Command{Id: []byte("deletion"), Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/r"}}}
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Commands: []*wire.Command{deletion}})))
+	require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+	require.NoError(t, ask(), "bob is still held back")
+
+	h.write(&wire.Batch{})
+	require.Equal(t, "- -", h.sees(0, "alice", "bob"))
+	require.True(t, api.HasCode(ask(), api.CodeNotFound))
 }
 
 func TestAnEmbargoGoesByTheTeamsOfItsBeginning(t *testing.T) {

@@ -100,7 +100,7 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 }
 
 // Searchable reports whether every search from now on sees a push. That is an
-// error once its repository is deleted, or damaged with no full push on the way.
+// error once searches see that its repository is deleted, or once that is damaged with no full push on the way.
 func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	if v.needsFullPush(req.Repo) {
 		return false, api.Errorf(api.CodeBaseMismatch, "Send a full push.", "the repository has lost data")
@@ -113,7 +113,7 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {
 		return true, nil
 	}
-	if req.Repo <= v.meta.LastRepo && v.table.Word(req.Repo, now) == 0 {
+	if req.Repo <= v.meta.LastRepo && v.table.Word(req.Repo, now) == 0 && v.table.Word(req.Repo, v.meta.Visible) == 0 {
 		return false, api.Errorf(api.CodeNotFound, "Push it again to create it anew.", "the repository was deleted")
 	}
 	return false, nil
