@@ -372,7 +372,7 @@ paths:
   /healthz:
     get: {operationId: healthz, summary: The process is running, security: [], responses: &probe {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}}
   /readyz:
-    get: {operationId: readyz, summary: Searches and pushes work, security: [], responses: *probe}
+    get: {operationId: readyz, summary: The gateway can answer searches, security: [], responses: *probe}
 
 components:
   securitySchemes:

@@ -221,17 +221,17 @@ func (in *Ingester) store(ctx context.Context, parts []*part) error {
 			runs = append(runs, part)
 		}
 	}
-	writes, ctx := errgroup.WithContext(ctx)
+	writes, writing := errgroup.WithContext(ctx)
 	if len(bundles) > 0 {
-		writes.Go(func() error { return in.storeBundle(ctx, cluster, begun, bundles) })
+		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, bundles) })
 	}
 	if len(runs) > 0 {
-		writes.Go(func() error { return in.storeRuns(ctx, cluster, begun, runs) })
+		writes.Go(func() error { return in.storeRuns(writing, cluster, begun, runs) })
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("the object store didn't take the push: %w", err)
 	}
-	return nil
+	return in.confirmStore(ctx)
 }
 
 // storeTimeout gives a store that is down time to fail over, and a slow one a second for each MiB.

@@ -15,6 +15,19 @@ func (p *push) proveStore(ctx context.Context) error {
 	return p.in.prover.Prove(ctx, p.before.StoreMarker)
 }
 
+// confirmStore fails unless what has just been stored went to the cluster's store.
+func (in *Ingester) confirmStore(ctx context.Context) error {
+	return in.prover.Confirm(ctx, markerOf(in.cfg.Catalog))
+}
+
+// markerOf asks for a repository that can't exist, since every such answer has the log's marker.
+func markerOf(catalog Catalog) func(context.Context) (*wire.StoreMarker, error) {
+	return func(ctx context.Context) (*wire.StoreMarker, error) {
+		now, err := catalog.GetRepo(ctx, &wire.GetRepoRequest{Credentials: admin})
+		return now.GetStoreMarker(), err
+	}
+}
+
 // provingCatalog lets a push land only if its objects are in the store that is the cluster's by then.
 type provingCatalog struct {
 	Catalog
@@ -22,13 +35,8 @@ type provingCatalog struct {
 }
 
 func (c provingCatalog) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
-	accept := cmd.GetAccept()
-	if accept == nil {
+	if cmd.GetAccept() == nil {
 		return c.Catalog.Submit(ctx, cmd)
 	}
-	marker := func(ctx context.Context) (*wire.StoreMarker, error) {
-		now, err := c.GetRepo(ctx, &wire.GetRepoRequest{Credentials: admin, Name: accept.Name})
-		return now.GetStoreMarker(), err
-	}
-	return c.prover.Submit(ctx, storeproof.Catalog{Marker: marker, Submit: c.Catalog.Submit}, cmd)
+	return c.prover.Submit(ctx, storeproof.Catalog{Marker: markerOf(c.Catalog), Submit: c.Catalog.Submit}, cmd)
 }

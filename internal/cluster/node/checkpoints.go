@@ -108,6 +108,9 @@ func (h *host) upload(ctx context.Context, store objstore.Store, saved *shard.Sa
 	if err != nil {
 		return err
 	}
+	if err := h.feed.prover.Confirm(ctx, h.storeMarker); err != nil {
+		return err
+	}
 	commit.Shard, commit.Checkpoint = &h.number, uploaded.Since(parent)
 	_, err = h.submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return err

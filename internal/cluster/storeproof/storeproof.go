@@ -6,6 +6,7 @@ package storeproof
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// proofLife bounds how long a process goes on after another store has taken the place of its own.
+	// proofLife bounds how long a process begins uploads after another store has taken the place of its own. Confirm refuses those.
 	proofLife = 10 * time.Second
 	// retryPause spaces a command's attempts while a new leader has yet to log its marker.
 	retryPause = 50 * time.Millisecond
@@ -32,9 +33,9 @@ type Prover struct {
 }
 
 type proof struct {
-	// id is zero if the log named no marker. The catalog refuses that too.
-	id uint64
-	at time.Time
+	// marker is nil if the log named none. The catalog refuses that too.
+	marker *wire.StoreMarker
+	at     time.Time
 }
 
 func (p *proof) fresh() bool { return p != nil && time.Since(p.at) < proofLife }
@@ -45,16 +46,37 @@ func New(store objstore.Store) *Prover { return &Prover{store: store} }
 // Prove fails unless the store has a marker that the catalog has just named. It comes before an
 // upload, so that no code goes to the wrong store. It reads the store only once in a while.
 func (p *Prover) Prove(ctx context.Context, marker *wire.StoreMarker) error {
-	if last := p.last.Load(); last.fresh() && last.id == marker.GetId() {
+	if last := p.last.Load(); last.fresh() && last.marker.GetId() == marker.GetId() {
 		return nil
 	}
+	return p.look(ctx, marker)
+}
+
+// Confirm comes after an upload, and always reads the store, which may have been swapped since Prove.
+// current returns the marker that the log names now.
+func (p *Prover) Confirm(ctx context.Context, current func(context.Context) (*wire.StoreMarker, error)) error {
+	if last := p.last.Load(); last != nil && last.marker != nil {
+		if err := archive.CheckMarker(ctx, p.store, last.marker); !errors.Is(err, archive.ErrOtherStore) {
+			return err
+		}
+		// The proof ends, so no further upload begins. But the marker may only have been replaced.
+		p.last.CompareAndSwap(last, &proof{marker: last.marker})
+	}
+	marker, err := current(ctx)
+	if err != nil {
+		return err
+	}
+	return p.look(ctx, marker)
+}
+
+func (p *Prover) look(ctx context.Context, marker *wire.StoreMarker) error {
 	began := time.Now()
 	if marker != nil {
 		if err := archive.CheckMarker(ctx, p.store, marker); err != nil {
 			return err
 		}
 	}
-	p.last.Store(&proof{id: marker.GetId(), at: began})
+	p.last.Store(&proof{marker: marker, at: began})
 	return nil
 }
 
@@ -80,7 +102,7 @@ func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command)
 		}
 		// An attempt that was hedged may still be on its way, so each has a command of its own.
 		attempt := proto.CloneOf(cmd)
-		attempt.Store = new(p.last.Load().id)
+		attempt.Store = new(p.last.Load().marker.GetId())
 		result, err := catalog.Submit(ctx, attempt)
 		if !api.HasCode(err, wire.CodeOtherStore) {
 			return result, err
