@@ -4,7 +4,7 @@
 
 **Cause.** It held the token itself.
 
-**Fix.** It holds a code, sealed with the token, that only `POST session` takes. The code lasts an hour, and its first use leaves a row in the catalog that refuses the next. Two uses at the same instant may both pass.
+**Fix.** It holds a code, sealed with the token, that only `POST session` takes. The code lasts an hour, and its first use leaves a row in the catalog that refuses the next.
 
 **Test.** `TestALinkOnlySignsInAndOnlyOnce`, and `TestPage`: a link signs in once.
 

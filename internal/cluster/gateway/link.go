@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha512"
 	"fmt"
@@ -34,26 +35,53 @@ type signInLink struct {
 
 // identifyLink sets c.caller, as the admin token that made the code would.
 func (s *Server) identifyLink(c *call, code string) (*signInLink, error) {
-	refusal := api.Errorf(api.CodeUnauthenticated, "Sign in with the admin token.",
-		"this link has been used or has expired, and the admin token is in the file admin-token of the data folder")
 	terms, seal, _ := strings.Cut(code, ".")
 	expiry, _, _ := strings.Cut(strings.TrimPrefix(terms, linkPrefix), "-")
 	expiresMs, err := strconv.ParseInt(expiry, 10, 64)
 	tokenHash, sealed := s.cfg.Admin.sealer(seal, terms)
 	if err != nil || !sealed || c.began.UnixMilli() >= expiresMs {
-		return nil, refusal
+		return nil, errLinkEnded()
 	}
 	sum := sha512.Sum384([]byte(terms))
 	link := &signInLink{used: sum[:len(tokenHash)], expiresMs: expiresMs}
-	_, err = s.whoIs(c, &wire.Credentials{TokenHash: link.used})
-	if err == nil {
-		return nil, refusal
-	}
-	if !api.HasCode(err, api.CodeUnauthenticated) {
+	if err := s.checkUnused(c, link); err != nil {
 		return nil, err
 	}
 	c.caller, c.tokenHash = &wire.Credentials{Admin: true}, tokenHash
 	return link, nil
+}
+
+func errLinkEnded() error {
+	return api.Errorf(api.CodeUnauthenticated, "Sign in with the admin token.",
+		"this link has been used or has expired, and the admin token is in the file admin-token of the data folder")
+}
+
+func (s *Server) checkUnused(c *call, link *signInLink) error {
+	_, err := s.whoIs(c, &wire.Credentials{TokenHash: link.used})
+	switch {
+	case err == nil:
+		return errLinkEnded()
+	case api.HasCode(err, api.CodeUnauthenticated):
+		return nil
+	}
+	return err
+}
+
+// addOnce adds a session, unless the link has given one. Uses that overlap all find it unused, so their commands
+// have one id, and the log runs only the first. It keeps that id as long as a snapshot, which outlasts a write.
+func (s *Server) addOnce(c *call, link *signInLink, add *wire.Command) error {
+	add.Id = link.used
+	if _, err := s.writeAfter(c, add, func(context.Context) error { return s.checkUnused(c, link) }); err != nil {
+		return err
+	}
+	_, err := s.whoIs(c, &wire.Credentials{TokenHash: add.GetAddToken().Hash})
+	if api.HasCode(err, api.CodeUnauthenticated) {
+		return errLinkEnded()
+	}
+	if err != nil {
+		return err
+	}
+	return s.useUp(c, link)
 }
 
 // useUp records that a code has been used. The row is a session of no token, so it isn't listed, and other sessions don't displace it.

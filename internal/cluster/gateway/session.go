@@ -130,13 +130,14 @@ func (s *Server) signIn(c *call) error {
 		row.ExpiresMs = min(row.ExpiresMs, verified.expires.UnixMilli())
 	}
 	row.Hash = cookie.hash()
-	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}}); err != nil {
-		return err
-	}
+	add := &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}}
 	if link != nil {
-		if err := s.useUp(c, link); err != nil {
-			return err
-		}
+		err = s.addOnce(c, link, add)
+	} else {
+		_, err = s.write(c, add)
+	}
+	if err != nil {
+		return err
 	}
 	c.w.Header().Set("Spur-Session", id)
 	c.setCookie(string(cookie), int(sessionLife.Seconds()))

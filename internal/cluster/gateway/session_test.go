@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"context"
+	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestARequestIsAnsweredOnlyForTheSessionThatItNames(t *testing.T) {
@@ -61,6 +65,35 @@ func TestALinkOnlySignsInAndOnlyOnce(t *testing.T) {
 	}
 	c.signIn(LinkCode(root, time.Now()))
 	require.Empty(t, as[api.TokenList](c, c.ok(root, "GET tokens", "")).Tokens)
+}
+
+// meetingCatalog holds the admin's new sessions until all that are expected have come.
+type meetingCatalog struct {
+	Catalog
+	expected *sync.WaitGroup
+}
+
+func (m meetingCatalog) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	if admin := hashToken(root); string(cmd.GetAddToken().GetParent()) == string(admin[:]) {
+		m.expected.Done()
+		m.expected.Wait()
+	}
+	return m.Catalog.Submit(ctx, cmd)
+}
+
+func TestOfUsesOfALinkAtOneInstantExactlyOneSignsIn(t *testing.T) {
+	const uses = 4
+	var expected, using sync.WaitGroup
+	expected.Add(uses)
+	c := start(t, func(cfg *Config) { cfg.Catalog = meetingCatalog{cfg.Catalog, &expected} })
+	body := `{"token": "` + LinkCode(root, time.Now()) + `"}`
+	statuses := make([]int, uses)
+	for i := range statuses {
+		using.Go(func() { statuses[i] = c.call("", "POST session", body).StatusCode })
+	}
+	using.Wait()
+	require.ElementsMatch(t, []int{http.StatusOK, http.StatusUnauthorized, http.StatusUnauthorized, http.StatusUnauthorized}, statuses)
+	c.refused(api.CodeUnauthenticated, "", "POST session", body)
 }
 
 func TestACopyOfACookieEndsWithItsSession(t *testing.T) {

@@ -216,8 +216,11 @@ func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, er
 
 // Submit runs a command once, however often it is retried. After an error with
 // the code unavailable it landed whole or not at all; after any other, not at all.
+// It gives the command an id unless it has one. Of commands with one id only the first runs, and all get its result.
 func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
-	cmd.Id = wire.NewCommandID()
+	if len(cmd.Id) == 0 {
+		cmd.Id = wire.NewCommandID()
+	}
 	result, err := askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Submit, wire.CatalogClient.RelaySubmit), cmd)
 	if err != nil {
 		return nil, err
