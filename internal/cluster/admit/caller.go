@@ -20,8 +20,14 @@ const (
 	pusherPrefix  = "pusher:"
 )
 
-// NewTokensFrom owns the work of checking the tokens that come from an address, and that the queue doesn't know.
-func NewTokensFrom(address string) Caller { return Caller(addressPrefix + address + " (new tokens)") }
+// Checker owns the work of checking a token that the queue doesn't know. Anyone can make tokens up, so it goes by the address.
+// Those that were refused before wait apart, so that a client that keeps trying one holds up nobody's first request.
+func (q *Queue) Checker(who *wire.Credentials, address string) Caller {
+	if q.refused.Contains(string(who.GetTokenHash())) {
+		return Caller(addressPrefix + address + " (refused tokens)")
+	}
+	return Caller(addressPrefix + address + " (new tokens)")
+}
 
 // Writes reports whether the caller is the admin, or was last seen with a token that can push.
 func (c Caller) Writes() bool { return c == admin || strings.HasPrefix(string(c), pusherPrefix) }
@@ -34,8 +40,8 @@ func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
 // names holds the callers of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
 type names = lru.Cache[string, Caller]
 
-func newNames() *names {
-	cache, _ := lru.New[string, Caller](100_000) // It fails only for a size under 1.
+func byTokenHash[V any]() *lru.Cache[string, V] {
+	cache, _ := lru.New[string, V](100_000) // It fails only for a size under 1.
 	return cache
 }
 
@@ -69,5 +75,9 @@ func (q *Queue) Learn(who *wire.Credentials, found *wire.BeginResponse) {
 	q.names.Add(string(who.TokenHash), Caller(prefix+found.User))
 }
 
-// Forget undoes Learn, for a token that has ended.
-func (q *Queue) Forget(who *wire.Credentials) { q.names.Remove(string(who.GetTokenHash())) }
+// Forget undoes Learn, for a token that has been refused.
+func (q *Queue) Forget(who *wire.Credentials) {
+	hash := string(who.GetTokenHash())
+	q.refused.Add(hash, struct{}{})
+	q.names.Remove(hash)
+}

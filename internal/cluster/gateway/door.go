@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -54,8 +56,6 @@ const (
 
 	// doorPatience is how long a request waits at the door before it gets 429.
 	doorPatience = 15 * time.Second
-	// tokenTimeout is what a search gives the catalog.
-	tokenTimeout = 2 * time.Second
 )
 
 // admit returns once a request's handler may run. Whatever it returns, the caller must call c.leave.
@@ -63,7 +63,7 @@ func (s *Server) admit(c *call, route route) error {
 	if c.outer != nil {
 		c.outer.endTurn() // This request would wait for the place that the outer one holds.
 	}
-	if err := s.recognize(c, route.who); err != nil {
+	if err := s.recognize(c, route); err != nil {
 		return err
 	}
 	if route.who >= adminReader && !c.account.Writes() {
@@ -105,14 +105,14 @@ func editWork(params url.Values) (work time.Duration) {
 }
 
 // recognize sets c.caller, and the account that the request's work belongs to.
-func (s *Server) recognize(c *call, who audience) error {
+func (s *Server) recognize(c *call, route route) error {
 	owner := &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}
-	if who != open {
+	if route.who != open {
 		if err := s.identify(c); err != nil {
 			return err
 		}
 		if !s.cfg.Queue.Knows(c.caller) {
-			if err := s.learnToken(c, owner.Address); err != nil {
+			if err := s.learnToken(c, route, owner.Address); err != nil {
 				return err
 			}
 		}
@@ -125,14 +125,18 @@ func (s *Server) recognize(c *call, who audience) error {
 	return nil
 }
 
-// learnToken asks the catalog whose token this is. Anyone can make tokens up, so those from one address share a place in the queue.
-func (s *Server) learnToken(c *call, address string) error {
-	c.account = admit.NewTokensFrom(address)
+// learnToken asks the catalog whose token this is.
+func (s *Server) learnToken(c *call, route route, address string) error {
+	timeout, err := c.timeout(route)
+	if err != nil {
+		return err
+	}
+	c.account = s.cfg.Queue.Checker(c.caller, address)
 	if err := s.takeTurn(c, cost.Request); err != nil {
 		return err
 	}
 	defer c.endTurn()
-	ctx, cancel := context.WithTimeout(c.r.Context(), tokenTimeout)
+	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
 	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller})
 	if err != nil {
@@ -140,6 +144,26 @@ func (s *Server) learnToken(c *call, address string) error {
 	}
 	s.cfg.Queue.Learn(c.caller, begun)
 	return nil
+}
+
+// timeout returns that of a search or a count, and doorPatience for any other request. It reads a body only if that needs no room.
+func (c *call) timeout(route route) (time.Duration, error) {
+	name := path.Base(route.pattern)
+	if name != "search" && name != "count" || c.r.ContentLength < 0 || c.r.ContentLength >= freeBodyBytes {
+		return doorPatience, nil
+	}
+	if err := c.readBody(route); err != nil {
+		return 0, err
+	}
+	// A request that is wrong is refused later, since a wrong token comes first.
+	if name == "search" {
+		if req, err := searchRequest(c); err == nil {
+			return time.Duration(req.TimeoutMS) * time.Millisecond, nil
+		}
+	} else if req, err := countRequest(c); err == nil {
+		return time.Duration(req.TimeoutMS) * time.Millisecond, nil
+	}
+	return doorPatience, nil
 }
 
 // takeTurn waits until the request may do some work in the gateway and the catalog. The turn ends when its answer begins.

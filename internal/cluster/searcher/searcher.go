@@ -120,7 +120,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 func catalogContext(ctx context.Context, due *time.Time) (context.Context, context.CancelFunc) {
 	limit := mostCatalogTime
 	if due != nil {
-		limit = min(max(time.Until(*due), leastCatalogTime), mostCatalogTime)
+		limit = CatalogTime(time.Until(*due))
 	}
 	return context.WithTimeout(ctx, limit)
 }
@@ -222,4 +222,9 @@ func (s *Searcher) Digest(ctx context.Context, at wire.Point, first, last uint32
 		History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: allShards(at.Cluster), First: first, Last: last,
 	}
 	return s.Shards.Digest(ctx, req), nil
+}
+
+// CatalogTime returns how long a call to the catalog may take, for a request that has so much of its timeout left.
+func CatalogTime(left time.Duration) time.Duration {
+	return min(max(left, leastCatalogTime), mostCatalogTime)
 }
