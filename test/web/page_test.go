@@ -86,6 +86,7 @@ func TestPage(t *testing.T) {
 
 		"a sign-out in another tab is shown":         signOutElsewhere,
 		"a sign-out leaves no private name":          signOutLeavesNoName,
+		"Back to a kept page shows no query":         backToAKeptPageShowsNoQuery,
 		"the next user sees no private name":         nextUserSeesNoName,
 		"the end of a token is shown":                tokenEnds,
 		"an export never changes hands":              exportAfterSignOut,

@@ -75,6 +75,27 @@ func signOutLeavesNoName(b *tab, c *harness.Cluster) {
 	}
 }
 
+// The browser keeps the first document whole, and its check of the session ends before it has loaded again.
+func backToAKeptPageShowsNoQuery(b *tab, c *harness.Cluster) {
+	var slow atomic.Bool
+	b.throughProxy(func(response *http.Response) error {
+		if slow.Load() && response.Request.URL.Path == "/" {
+			time.Sleep(time.Second)
+		}
+		return nil
+	})
+	signInAndSearch(b, c)
+	b.eval("window.kept = true")
+	b.open("/repos")
+	b.click("#account button")
+	b.expectLeft()
+	slow.Store(true)
+	b.eval("history.back()")
+	b.expect(`!window.kept && navigation.currentEntry.index === navigation.entries().length - 2`, "true")
+	b.expectTexts("#account a", "Sign in")
+	require.Empty(b.t, b.eval("q.value + location.search"))
+}
+
 func nextUserSeesNoName(b *tab, c *harness.Cluster) {
 	signInAndSearch(b, c)
 	b.open("/tree?repo=acme/secret")

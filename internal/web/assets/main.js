@@ -33,6 +33,8 @@ const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeVie
 /** @type {{url: string, page: Page} | undefined} */
 let shown;
 let loading = new AbortController();
+// Once the page has been left, all that it may do is load again. That would undo a change of its URL, but not of the entry's owner.
+let left = false;
 
 const currentURL = () => location.pathname + location.search;
 
@@ -41,6 +43,7 @@ const currentURL = () => location.pathname + location.search;
  * @param {boolean} returning by Back or Forward
  */
 async function render(returning) {
+  if (left) return;
   const snapshot = returning ? history.state?.snapshot : undefined;
   /** @type {Position | undefined} */
   const position = history.state?.position;
@@ -178,7 +181,10 @@ addEventListener("resize", measureBars);
 for (const type of ["scroll", "focusin", "click"]) addEventListener(type, savePositionSoon);
 addEventListener("beforeunload", savePosition);
 // The browser may keep this whole page for Back, past a sign-out. So it is kept empty, and loads again.
-addEventListener("pagehide", forget);
+addEventListener("pagehide", () => {
+  left = true;
+  forget();
+});
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("spur:navigate", (event) => go(/** @type {CustomEvent<string>} */ (event).detail));
 addEventListener("spur:rename", (event) => rename(/** @type {CustomEvent<string>} */ (event).detail));
