@@ -36,6 +36,8 @@ func TestNoCallWaitsForEverOnAPausedGateway(t *testing.T) {
 		require.ErrorContains(t, err, "silent")
 		_, err = paused.Push(t.Context(), Push{})
 		require.ErrorContains(t, err, "silent")
+		_, err = paused.Export(t.Context(), "word", nil)
+		require.ErrorContains(t, err, "silent")
 
 		halting, err := New(Config{Server: "http://spur.invalid", Transport: haltingGateway{}})
 		require.NoError(t, err)

@@ -4,8 +4,8 @@
 
 **Cause.** The API merges ranges that overlap, and they were printed as they came. A suggestion's notes dropped the reasons `lines` and `locations`.
 
-**Fix.** The command matches the line again, and prints the matches that make up a merged range. A `symbol:` match that overlaps another term's stays merged. Those notes are printed as labels.
+**Fix.** The command matches the line again, and prints the matches that make up a merged range. For a `symbol:` term it tries the line's names. Only one with punctuation, found by a regex, stays merged, since the answer doesn't say where it ends. Those notes are printed as labels.
 
-**Test.** `TestOnlyMatchesAndAllThatIsLeftOut`.
+**Test.** `TestOnlyMatchesAndAllThatIsLeftOut` and `TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt`.
 
 **Cost.** None.

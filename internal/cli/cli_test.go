@@ -218,6 +218,21 @@ func TestOnlyMatchesAndAllThatIsLeftOut(t *testing.T) {
 	require.Contains(t, stdout, "# some files have more identical copies")
 }
 
+func TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt(t *testing.T) {
+	isolate(t)
+	for _, c := range []struct{ text, terms, name, other string }{
+		{"int readAll(x)", `symbol:readAll "All(x"`, "readAll", "All(x"},
+		{"int readAll(x)", `symbol:/^read/ "All(x"`, "readAll", "All(x"},
+		{"int readAll(x)", `symbol:File.readAll "(x"`, "readAll", "(x"},
+		{"def is_set?(x)", `symbol:"is_set?" "?(x"`, "is_set?", "?(x"},
+	} {
+		s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a"}],
+			"lines": [{"number": 1, "text": "`+c.text+`", "definition": true, "ranges": [[4, 13]]}]}]}`)
+		stdout, _, _ := run(t, "search", "--server", s.url, "-o", c.terms)
+		require.Equal(t, "o/r/a:1:"+c.name+"\no/r/a:1:"+c.other+"\n", stdout, c.terms)
+	}
+}
+
 func TestADamagedRepositoryIsNotUpToDate(t *testing.T) {
 	isolate(t)
 	const repo = `"name": "o/r", "indexed_commit": "c1", "acknowledged_commit": "c1", "damaged": true`

@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/present"
-	"github.com/spur-search/spur/internal/search/match"
 )
 
 // The colours are grep's.
@@ -43,8 +42,8 @@ type printer struct {
 	started bool
 	// lostMatches says that -o met a line that was cut, whose rest may have more.
 	lostMatches bool
-	// matchers are those of the query's terms, with which -o tells overlapping matches apart.
-	matchers []*match.Matcher
+	// finders are those of the query's terms, with which -o tells overlapping matches apart.
+	finders []finder
 }
 
 func newPrinter(w io.Writer, s style, color string) (*printer, error) {
@@ -181,10 +180,11 @@ func (p *printer) texts(line api.Line) []string {
 		return []string{p.marked(line)}
 	}
 	p.lostMatches = p.lostMatches || line.Truncated
+	found := matchesIn(p.finders, line)
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
-			for _, part := range unmerge(p.matchers, line.Text, r) {
+			for _, part := range unmerge(found, r) {
 				matches = append(matches, p.paint(colorMatch, line.Text[part[0]:part[1]]))
 			}
 		}

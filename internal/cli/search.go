@@ -134,7 +134,7 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	if s.onlyMatching {
-		out.matchers = matchersOf(written)
+		out.finders = findersOf(written)
 	}
 	search := s.page
 	if s.csv {

@@ -2,46 +2,90 @@ package cli
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// matchersOf returns a matcher for each term whose matches an answer marks. The server reports an invalid query.
-func matchersOf(written string) (matchers []*match.Matcher) {
+// usualName is what a definition's name looks like, unless it is an operator's or the like.
+const usualName = `[\pL\pM\pN_$]+`
+
+// finder returns the matches of one term in a line.
+type finder func(line api.Line) [][2]int
+
+// findersOf returns a finder for each term whose matches an answer marks. The server reports an invalid query.
+func findersOf(written string) (finders []finder) {
 	parsed, err := query.Parse(written)
 	if err != nil {
 		return nil
 	}
 	for _, term := range parsed.Terms {
-		if term.Positive && (term.Kind == query.Text || term.Kind == query.Content) {
-			matchers = append(matchers, match.Compile(term.Pattern))
+		switch {
+		case !term.Positive:
+		case term.Kind == query.Text || term.Kind == query.Content:
+			finders = append(finders, textFinder(term))
+		case term.Kind == query.Symbol:
+			finders = append(finders, nameFinder(term))
 		}
 	}
-	return matchers
+	return finders
+}
+
+func textFinder(term query.Term) finder {
+	matcher := match.Compile(term.Pattern)
+	return func(line api.Line) (found [][2]int) {
+		_, _ = matcher.Each([]byte(line.Text), nil, func(start, end int) bool { // Only a yield can fail.
+			found = append(found, [2]int{start, end})
+			return true
+		})
+		return found
+	}
+}
+
+// nameFinder gives each name that the term matches, on a line that defines one.
+func nameFinder(term query.Term) finder {
+	matcher, names := match.Compile(term.Pattern), regexp.MustCompile(usualName)
+	if literal, isLiteral := term.Pattern.Literal(); isLiteral && term.Qualified == nil {
+		if exact, err := regexp.Compile("(?i)" + regexp.QuoteMeta(literal)); err == nil {
+			names = exact
+		}
+	}
+	return func(line api.Line) (found [][2]int) {
+		if !line.Definition {
+			return nil
+		}
+		for _, at := range names.FindAllStringIndex(line.Text, -1) {
+			if matcher.Match([]byte(line.Text[at[0]:at[1]])) {
+				found = append(found, [2]int(at))
+			}
+		}
+		return found
+	}
+}
+
+// matchesIn returns the matches of all terms by their start, and the longest first. One term's are never merged, so it then needn't look.
+func matchesIn(finders []finder, line api.Line) (found [][2]int) {
+	if len(finders) < 2 {
+		return nil
+	}
+	for _, find := range finders {
+		found = append(found, find(line)...)
+	}
+	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
+	return found
 }
 
 // unmerge returns the matches that the API has merged into one range of a line, but for any that lies within another.
-// A range that they don't make up stays as it is: it is a definition, or a part of a match that the line doesn't hold whole.
-func unmerge(matchers []*match.Matcher, text string, merged [2]int) [][2]int {
-	if len(matchers) < 2 {
-		return [][2]int{merged}
-	}
-	var found [][2]int
-	for _, matcher := range matchers {
-		_, _ = matcher.Each([]byte(text), nil, func(start, end int) bool { // Only a yield can fail.
-			if start >= merged[0] && end <= merged[1] {
-				found = append(found, [2]int{start, end})
-			}
-			return end < merged[1]
-		})
-	}
-	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
+// A range that they don't make up stays as it is: it has an unusual name, or a part of a match that the line doesn't hold whole.
+func unmerge(matches [][2]int, merged [2]int) [][2]int {
 	var parts [][2]int
 	reached := merged[0]
-	for _, next := range found {
-		if next[0] <= reached && next[1] > reached {
+	for _, next := range matches {
+		within := next[0] >= merged[0] && next[1] <= merged[1]
+		if within && next[0] <= reached && next[1] > reached {
 			parts, reached = append(parts, next), next[1]
 		}
 	}
