@@ -78,6 +78,24 @@ func TestAFloodOfMadeUpTokensHoldsUpNoNewToken(t *testing.T) {
 	c.ok(valid, "GET session", "")
 }
 
+func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
+	for name, token := range map[string]func(*cluster) string{
+		"the admin": func(*cluster) string { return root },
+		"a pusher": func(c *cluster) string {
+			return as[api.Token](c, c.ok(root, "POST tokens", `{"user": "hook", "push": ["o"]}`)).Token
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "nothing but its connections bounds the brief calls of the admin or a pusher")
+			c, catalog := startForFlood(t)
+			flooder := token(c)
+			c.ok(flooder, "GET session", "")
+			catalog.flood(c, flooder, "GET /api/v1/repos/o/r", func(int) string { return flooder })
+			require.Less(t, int(catalog.stuck.Load()), floodSize, "the calls that the catalog has at once")
+		})
+	}
+}
+
 // silentCatalog answers no check of a token, and says how long each was given.
 type silentCatalog struct {
 	Catalog

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // writeAt is write, by a leader whose wall clock shows stamp, some time after the entry before. It moves the horizon.
@@ -40,6 +41,21 @@ func TestAWrongClockDeletesNoLiveToken(t *testing.T) {
 			require.Zero(t, h.rowsIn(tableToken))
 		})
 	}
+}
+
+func TestAClockThatIsWrongForHoursDeletesNoLiveToken(t *testing.T) {
+	knownbug.Expect(t, "a leader's clock that stays far ahead for hours deletes live tokens")
+	const wrongFor, life = 6, 12 * time.Hour
+	h, add := newHistory(t), addToken("hash", "ann")
+	add.GetAddToken().ExpiresMs = dawn.Add(life).UnixMilli()
+	h.write(&wire.Batch{}, add)
+	for range wrongFor {
+		h.writeAt(dawn.AddDate(1, 0, 0), time.Hour)
+	}
+	righted := dawn.Add(wrongFor * time.Hour)
+	h.writeAt(righted, time.Second)
+	_, err := h.search(&wire.Credentials{TokenHash: []byte("hash")}, "needle", righted)
+	require.NoError(t, err)
 }
 
 func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {

@@ -1,0 +1,26 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
+)
+
+func TestAVersionOfALostHistoryNamesNoOtherState(t *testing.T) {
+	knownbug.Expect(t, "after a rollback of everything, an If-Match from before it may pass on other settings")
+	// Each call is one way in which the same log goes on.
+	versionAfter := func(reader string) (version uint64) {
+		h := newHistory(t)
+		h.write(&wire.Batch{}, setReaders("o/r", reader))
+		require.NoError(t, h.Read(func(v *View) error {
+			version = v.repoNamed("o/r").Version
+			return nil
+		}))
+		return version
+	}
+	lost := &wire.Precondition{Exists: true, Versions: []uint64{versionAfter("user:ann")}}
+	require.NotNil(t, checkPrecondition(lost, "o/r", true, versionAfter("user:bob")))
+}

@@ -1,0 +1,119 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
+)
+
+// rolledBack is a fleet that runs on old copies of etcd, the catalog's disk and the store. Its shard process is
+// down. Only that one's disk has seen the epoch lost, by which a token was revoked.
+type rolledBack struct {
+	*movable
+	catalog, shard *harness.Member
+	revoked        *contract.Client
+	lost           float64
+	// oldNote is where the shard process had noted that the log was, before the revocation.
+	oldNote []byte
+}
+
+func rollBack(t *testing.T) *rolledBack {
+	r := &rolledBack{movable: newMovable(t)}
+	r.catalog, r.shard = r.Members(harness.Catalog)[0], r.Members(harness.Shard)[0]
+	etcd, oldStore := r.Members(harness.Etcd)[0], filepath.Join(t.TempDir(), "store")
+	push(t, r.admin, "o/a", "kept")
+	r.revoked = as(t, r.admin, "ada")
+	each([]*harness.Member{r.shard, r.catalog, etcd}, (*harness.Member).Stop)
+	oldDisks := map[string]string{r.store: oldStore, r.catalog.Dir: filepath.Join(t.TempDir(), "catalog"), etcd.Dir: filepath.Join(t.TempDir(), "etcd")}
+	for dir, old := range oldDisks {
+		harness.ReplaceDir(t, old, dir)
+	}
+	var err error
+	r.oldNote, err = os.ReadFile(r.notePath())
+	require.NoError(t, err)
+
+	r.StartAll()
+	r.AwaitHealthy()
+	_, err = r.admin.JSON(t.Context(), http.MethodDelete, "/api/v1/tokens", api.Token{Token: r.revoked.Token})
+	require.NoError(t, err)
+	push(t, r.admin, "o/a", "lost")
+	r.shard.Stop()
+	r.lost, err = r.catalog.Metric(t.Context(), `spur_catalog_epoch{mark="head"}`)
+	require.NoError(t, err)
+	each([]*harness.Member{r.catalog, etcd}, (*harness.Member).Kill)
+	for dir, old := range oldDisks {
+		harness.ReplaceDir(t, dir, old)
+	}
+	each([]*harness.Member{etcd, r.catalog}, (*harness.Member).Start)
+	return r
+}
+
+func (r *rolledBack) notePath() string { return filepath.Join(r.shard.Dir, "seen") }
+
+// requireNeverReads waits until the catalog has stopped, or the revoked token has had its answer to a request.
+func (r *rolledBack) requireNeverReads(path string) {
+	r.Await("a verdict on the token", func(ctx context.Context) error {
+		if !r.catalog.Running() {
+			return nil
+		}
+		_, err := r.revoked.Do(ctx, http.MethodGet, path, nil, nil)
+		require.Error(r.t, err, "the revoked token works")
+		if contract.StatusOf(err) == http.StatusUnauthorized {
+			return nil
+		}
+		return err
+	})
+}
+
+// requireStopsOnceTheShardIsBack fails if the shard process serves the old log instead.
+func (r *rolledBack) requireStopsOnceTheShardIsBack() {
+	r.shard.Start()
+	r.Await("the catalog to stop", func(ctx context.Context) error {
+		if !r.catalog.Running() {
+			return nil
+		}
+		page, err := r.revoked.Search(ctx, contract.Search{Query: "needle"})
+		require.True(r.t, err != nil || page.Partial, "the revoked token gets a complete answer")
+		return errors.New("it still runs")
+	})
+}
+
+func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	t.Run("before a shard process is back", func(t *testing.T) {
+		t.Parallel()
+		knownbug.Expect(t, "a rollback of all but the shards' disks is answered until a shard process reports it")
+		rollBack(t).requireNeverReads("/api/v1/readable")
+	})
+	t.Run("when a crash has cost the shard process its last note", func(t *testing.T) {
+		t.Parallel()
+		knownbug.Expect(t, "a rollback to just before a crash stays hidden")
+		r := rollBack(t)
+		require.NoError(t, os.WriteFile(r.notePath(), r.oldNote, 0o600))
+		r.requireStopsOnceTheShardIsBack()
+	})
+	t.Run("when the shard process is back late", func(t *testing.T) {
+		t.Parallel()
+		knownbug.Expect(t, "a rollback stays hidden if the shard processes are back later than --snapshot-age")
+		r := rollBack(t)
+		r.Await("the horizon to pass what was lost", func(ctx context.Context) error {
+			horizon, err := r.catalog.Metric(ctx, `spur_catalog_epoch{mark="snapshot_horizon"}`)
+			if err == nil && horizon <= r.lost {
+				err = fmt.Errorf("it is at %v of %v", horizon, r.lost)
+			}
+			return err
+		})
+		r.requireStopsOnceTheShardIsBack()
+	})
+}
