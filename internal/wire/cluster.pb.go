@@ -191,7 +191,9 @@ type BeginRequest struct {
 	// The hash of an earlier answer's View.damaged. If that is still the set, only its hash is sent.
 	KnownDamaged []byte `protobuf:"bytes,5,opt,name=known_damaged,json=knownDamaged,proto3" json:"known_damaged,omitempty"`
 	// The query is new, though the snapshot is old. So its names must still mean what they did then.
-	NewQuery      bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
+	NewQuery bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
+	// For a later page: the head at the first.
+	RankedAt      uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *BeginRequest) GetNewQuery() bool {
 		return x.NewQuery
 	}
 	return false
+}
+
+func (x *BeginRequest) GetRankedAt() uint64 {
+	if x != nil {
+		return x.RankedAt
+	}
+	return 0
 }
 
 type BeginResponse struct {
@@ -3554,7 +3563,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xed\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8b\x02\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -3563,7 +3572,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
-	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\"\xa4\x04\n" +
+	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xa4\x04\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +

@@ -187,6 +187,13 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RankedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RankedAt))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.NewQuery {
 		i--
 		if m.NewQuery {
@@ -3505,6 +3512,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.NewQuery {
 		n += 3
 	}
+	if m.RankedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RankedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5222,6 +5232,25 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewQuery = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RankedAt", wireType)
+			}
+			m.RankedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RankedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

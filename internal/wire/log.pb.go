@@ -3237,7 +3237,9 @@ type Damage struct {
 	// A later push that replaces all its files, or zero.
 	HealingPush uint64 `protobuf:"varint,2,opt,name=healing_push,json=healingPush,proto3" json:"healing_push,omitempty"`
 	// When that push was published or the repository deleted, or zero.
-	HealedEpoch   uint64 `protobuf:"varint,3,opt,name=healed_epoch,json=healedEpoch,proto3" json:"healed_epoch,omitempty"`
+	HealedEpoch uint64 `protobuf:"varint,3,opt,name=healed_epoch,json=healedEpoch,proto3" json:"healed_epoch,omitempty"`
+	// When it was marked as damaged, or zero before format 4.
+	MarkedEpoch   uint64 `protobuf:"varint,4,opt,name=marked_epoch,json=markedEpoch,proto3" json:"marked_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3289,6 +3291,13 @@ func (x *Damage) GetHealingPush() uint64 {
 func (x *Damage) GetHealedEpoch() uint64 {
 	if x != nil {
 		return x.HealedEpoch
+	}
+	return 0
+}
+
+func (x *Damage) GetMarkedEpoch() uint64 {
+	if x != nil {
+		return x.MarkedEpoch
 	}
 	return 0
 }
@@ -5142,11 +5151,12 @@ const file_log_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\rR\athrough\"q\n" +
+	"\athrough\x18\x04 \x01(\rR\athrough\"\x94\x01\n" +
 	"\x06Damage\x12!\n" +
 	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
 	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +
-	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\"=\n" +
+	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\x12!\n" +
+	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +

@@ -3070,6 +3070,11 @@ func (m *Damage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HealedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealedEpoch))
 		i--
@@ -5786,6 +5791,9 @@ func (m *Damage) SizeVT() (n int) {
 	}
 	if m.HealedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HealedEpoch))
+	}
+	if m.MarkedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13836,6 +13844,25 @@ func (m *Damage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HealedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedEpoch", wireType)
+			}
+			m.MarkedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

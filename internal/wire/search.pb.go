@@ -101,6 +101,8 @@ type View struct {
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
 	Damaged *RepoSet `protobuf:"bytes,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// A Roaring bitmap of those that were marked after the first page. They still rank the files that they share, so none moves between pages.
+	DamagedSince []byte `protobuf:"bytes,11,opt,name=damaged_since,json=damagedSince,proto3" json:"damaged_since,omitempty"`
 	// E is from before the replicas had today's lists of definitions, so every file is in the last class.
 	ByTierOnly bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	// The Cluster.History that the epochs and ids belong to. A replica of another doesn't answer.
@@ -214,6 +216,13 @@ func (x *View) GetWithheld() []uint32 {
 func (x *View) GetDamaged() *RepoSet {
 	if x != nil {
 		return x.Damaged
+	}
+	return nil
+}
+
+func (x *View) GetDamagedSince() []byte {
+	if x != nil {
+		return x.DamagedSince
 	}
 	return nil
 }
@@ -2299,7 +2308,9 @@ type Cursor struct {
 	// How many classes its release ranked by. A key means nothing among others.
 	Classes uint32 `protobuf:"varint,90,opt,name=classes,proto3" json:"classes,omitempty"`
 	// The hash of the log's entry at epoch.
-	Hash          uint64 `protobuf:"fixed64,120,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash uint64 `protobuf:"fixed64,120,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The log's head at the first page.
+	RankedAt      uint64 `protobuf:"varint,121,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2397,13 @@ func (x *Cursor) GetClasses() uint32 {
 func (x *Cursor) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
+	}
+	return 0
+}
+
+func (x *Cursor) GetRankedAt() uint64 {
+	if x != nil {
+		return x.RankedAt
 	}
 	return 0
 }
@@ -2556,7 +2574,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xb4\x03\n" +
+	"\fsearch.proto\x12\x04spur\"\xd9\x03\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2571,7 +2589,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06behind\x18P \x01(\bR\x06behind\x12\x1a\n" +
 	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
 	"\adamaged\x18\n" +
-	" \x01(\v2\r.spur.RepoSetR\adamaged\x12 \n" +
+	" \x01(\v2\r.spur.RepoSetR\adamaged\x12#\n" +
+	"\rdamaged_since\x18\v \x01(\fR\fdamagedSince\x12 \n" +
 	"\fby_tier_only\x18( \x01(\bR\n" +
 	"byTierOnly\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x1f\n" +
@@ -2784,7 +2803,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xd9\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xf6\x01\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2794,7 +2813,8 @@ const file_search_proto_rawDesc = "" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
 	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
 	"\aclasses\x18Z \x01(\rR\aclasses\x12\x12\n" +
-	"\x04hash\x18x \x01(\x06R\x04hash\"\xc7\x01\n" +
+	"\x04hash\x18x \x01(\x06R\x04hash\x12\x1b\n" +
+	"\tranked_at\x18y \x01(\x04R\brankedAt\"\xc7\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

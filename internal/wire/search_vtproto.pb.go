@@ -90,6 +90,13 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.DamagedSince) > 0 {
+		i -= len(m.DamagedSince)
+		copy(dAtA[i:], m.DamagedSince)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DamagedSince)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Damaged != nil {
 		size, err := m.Damaged.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2213,6 +2220,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RankedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RankedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Hash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
@@ -2471,6 +2485,10 @@ func (m *View) SizeVT() (n int) {
 	}
 	if m.Damaged != nil {
 		l = m.Damaged.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DamagedSince)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ByTierOnly {
@@ -3291,6 +3309,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.Hash != 0 {
 		n += 10
 	}
+	if m.RankedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RankedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3739,6 +3760,40 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Damaged.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedSince", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamagedSince = append(m.DamagedSince[:0], dAtA[iNdEx:postIndex]...)
+			if m.DamagedSince == nil {
+				m.DamagedSince = []byte{}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -9273,6 +9328,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RankedAt", wireType)
+			}
+			m.RankedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RankedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

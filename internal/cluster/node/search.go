@@ -32,6 +32,11 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 	if run.Damaged, err = n.decodeSet(view.Damaged.GetRepos(), view.Damaged.GetHash()); err != nil {
 		return nil, err
 	}
+	if len(view.DamagedSince) > 0 {
+		if run.DamagedSince, err = wire.DecodeBitmap(view.DamagedSince); err != nil {
+			return nil, err
+		}
+	}
 	replicas := slices.DeleteFunc(n.ready(ctx, shards, view.History, view.AccessEpoch, view.AccessHash), func(r *replica) bool { return r.mayMislead(view.AccessEpoch) })
 	for len(replicas) > 0 {
 		engines := make([]*shard.Shard, len(replicas))

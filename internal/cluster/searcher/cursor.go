@@ -2,6 +2,7 @@ package searcher
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -93,6 +94,7 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	}
 	j.gaps.missing = roaring.Or(j.gaps.missing, missing)
 	j.gaps.outOfBudget = cursor.OutOfBudget
+	j.rankedAt = cursor.RankedAt
 	return nil
 }
 
@@ -102,6 +104,7 @@ func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, Hash: j.begin.ContentHash, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget, Classes: uint32(rank.Classes),
+		RankedAt: cmp.Or(j.rankedAt, j.begin.Head),
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
-	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}
+	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
 	p.job, err = s.enterAt(p.driver, req.Snapshot, begin, needOfPage(req))
 	if p.ticket != nil {
 		defer s.observe(p, who)

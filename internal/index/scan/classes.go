@@ -37,7 +37,7 @@ func (f *file) bestTier(class rank.Class, who audience, exact bool) (tier uint8,
 // hitTier is bestTier for any class. It is not ok if the caller can no longer read any location that matches.
 func (f *file) hitTier(exact bool) (tier uint8, ok bool) {
 	tier, ok = f.bestTier(anyClass, reader, exact)
-	if ok && f.view.AccessEpoch != f.view.ContentEpoch {
+	if ok && (f.view.AccessEpoch != f.view.ContentEpoch || f.run.DamagedSince != nil) {
 		tier, ok = f.bestTier(anyClass, ranker, exact)
 	}
 	if ok {

@@ -89,7 +89,8 @@ func (n *names) remember(resp *wire.DescribeResponse) {
 func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	damaged := c.damaged.Load()
 	req = &wire.BeginRequest{
-		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, NewQuery: req.NewQuery, KnownDamaged: damaged.GetHash(),
+		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, NewQuery: req.NewQuery, RankedAt: req.RankedAt,
+		KnownDamaged: damaged.GetHash(),
 	}
 	req.Known, req.KnownHash = c.names.known()
 	begin, err := readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Begin, req)

@@ -130,6 +130,25 @@ func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 	return set, names, count
 }
 
+// damagedSince returns the repositories that are withheld at a content epoch, and weren't yet when the log had an earlier head. It is nil for head 0.
+func (v *View) damagedSince(head, content uint64) []byte {
+	if head == 0 || v.meta.LastLoss <= head {
+		return nil
+	}
+	since := roaring.New()
+	for repo := range roaring.Values(v.damage.at(content).repos) {
+		if v.damageRow(repo).GetMarkedEpoch() > head {
+			since.Add(repo)
+		}
+	}
+	for _, h := range v.damage.healedAfter(content) {
+		if h.epoch < v.damageRow(h.repo).GetMarkedEpoch() { // It was damaged before too.
+			since.Remove(h.repo)
+		}
+	}
+	return wire.EncodeBitmap(since)
+}
+
 // damagedName saves each search from reading the same api.MaxDamaged rows.
 func (s *scope) damagedName(set *damagedSet, id uint32) string {
 	cache := set.names.Load()
@@ -206,7 +225,13 @@ func (t *txn) markDamaged(repos []uint32) {
 	t.damage.current.AddMany(repos)
 	t.meta.LastLoss, t.meta.LastChange = t.meta.Epoch, t.meta.Epoch
 	for _, repo := range slices.Compact(slices.Sorted(slices.Values(repos))) {
-		t.put(damageKey(repo), &wire.Damage{ThroughPush: t.meta.LastPush})
+		row := &wire.Damage{ThroughPush: t.meta.LastPush}
+		if earlier := t.damageRow(repo); earlier != nil && earlier.HealedEpoch == 0 {
+			row.MarkedEpoch = earlier.MarkedEpoch
+		} else if t.since(4) {
+			row.MarkedEpoch = t.meta.Epoch
+		}
+		t.put(damageKey(repo), row)
 		// A replica that replays the log must still get past the pushes of a deleted repository.
 		if t.Repo(repo, now) == nil {
 			t.endDamage(repo)
