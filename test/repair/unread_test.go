@@ -18,7 +18,9 @@ import (
 func (c *cluster) fail(paths ...string) {
 	require.NotEmpty(c.t, paths)
 	for _, path := range paths {
-		require.NoError(c.t, harness.MakeUnreadable(path))
+		if err := harness.MakeUnreadable(path); !errors.Is(err, os.ErrNotExist) { // It may have been collected.
+			require.NoError(c.t, err)
+		}
 	}
 }
 
