@@ -14,3 +14,5 @@ The review of 688d9fc found four ways.
 **Cost.** [A refusal takes longer](fair-refusals.md#what-it-costs).
 
 It was timed against 688d9fc with other fixes, in [the row for 319d667](cost-of-the-fixes.md).
+
+The estimate still goes by the work that a sample gets through in its time. With a load of about 200 on 32 cores, one affordable search in five was refused, and two of twelve that were far too broad ended with `budget` and no refusal. On the same machine at rest, none was.
