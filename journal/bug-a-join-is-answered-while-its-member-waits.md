@@ -15,7 +15,7 @@ a search by every user after each write of a team, and 15 ms of delay before a s
 **Fix.** The wait ends when the deletion is visible. The leader puts an entry's writes of teams before its other commands, so all of its joins find the same pending pushes.
 Neither changes how an entry folds, and the checker is as it was. Fifteen runs of the changed load then passed.
 
-**What is left.** By reading: if one entry holds a join, a push, and then a grant in that repository's settings, the grant's embargo still holds back the new member until the push is searchable.
+**What is left,** with a test that is marked as expected to fail: if one entry holds a join, a push, and then a grant in that repository's settings, the grant's embargo still holds back the new member until the push is searchable.
 `lag` lists the repository, and the grant's answer waits.
 
 **Test.** `TestADeletionEndsAWaitOnlyOnceSearchesSeeIt` and `TestNoPushComesBetweenTheJoinsOfAnEntry`.

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func discover(t *testing.T, paths ...string) (names []string, found gitpush.Found) {
@@ -45,6 +46,16 @@ func TestDiscover(t *testing.T) {
 		_, err := gitpush.Discover([]string{src.Join(bad)})
 		require.ErrorContains(t, err, bad)
 	}
+}
+
+func TestRepositoriesAreFoundAtAnyDepth(t *testing.T) {
+	knownbug.Expect(t, "a repository inside another's work tree, or under a hidden folder, is left out with no notice")
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	for _, path := range []string{"outer", "outer/inner", ".hidden/repo"} {
+		pushtest.Init(t, src.Join(path))
+	}
+	names, _ := discover(t, src.Path)
+	require.Len(t, names, 3)
 }
 
 func TestNamesAreValidAndDistinct(t *testing.T) {

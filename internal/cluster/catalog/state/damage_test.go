@@ -21,8 +21,8 @@ func (h *history) replace(commit string) uint64 {
 	return h.Meta().LastPush
 }
 
-func (h *history) lose(seq uint64, repo uint32) {
-	h.write(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: seq, Repo: repo}}})
+func (h *history) lose(seq uint64) {
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: seq, Repo: 1}}})
 }
 
 func (h *history) view(f func(*View)) {
@@ -55,7 +55,7 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	}
 	lost := h.push("o/r", "c1", 0)
 	early := h.replace("c2")
-	h.lose(lost, 1)
+	h.lose(lost)
 	h.publish(lost)
 	h.publish(early)
 	require.True(t, damaged(0), "shards may leave out that push too")
@@ -74,16 +74,16 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	h = openAt(t, dir)
 	require.False(t, damaged(0))
 	require.True(t, damaged(before))
-	h.lose(lost, 1)
+	h.lose(lost)
 	require.False(t, damaged(0), "a replica that replays the log reports the same loss again")
-	h.lose(healing, 1)
+	h.lose(healing)
 	require.True(t, damaged(0))
 }
 
 func TestARefillIsNoRivalToAClientsPush(t *testing.T) {
 	h := newHistory(t)
 	lost := h.push("o/r", "c1", 0)
-	h.lose(lost, 1)
+	h.lose(lost)
 	accept := func(commit *wire.Commit, replaces bool) {
 		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 			Name: "o/r", Repo: 1, PushNumber: 1, Commit: commit, Replaces: replaces,
