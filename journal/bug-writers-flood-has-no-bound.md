@@ -1,11 +1,12 @@
-# A flood of brief calls from the admin or a pusher has no bound
+# A flood of brief calls from the admin or a pusher had no bound
 
-**How it showed.** The author of [the door](one-door.md) saw it by reading. Of 300 reads of a repository at once with such a token, all are in the catalog together. What that does to others' searches was not measured.
+**How it showed.** The author of [the door](one-door.md) saw it by reading. Of 300 reads of a repository at once with such a token, all were in the catalog together. So were the checks of a push token, before its pushes had a place.
 
-**Cause.** These callers take no turn for brief calls and writes, so that no flood of searches holds up a revocation.
+**Cause.** These callers took no turn for brief calls and writes, so that no flood of searches could hold up a revocation.
 
-**Fix.** None: **this is still open.** It needs a queue of their own, in which a removal waits neither behind its caller's flood nor behind grants that wait 10 s. That was not built.
+**Fix.** They have 128 places apart from the searches' queue, with a line for each caller and route. A flood of reads, pushes or grants to teams therefore holds up no revocation of a token.
+A grant gives its place back once it has landed, before it waits for earlier pushes. The searches' queue would not do: it lets a heavy caller have one step in flight, and a write's step lasts for a sync of etcd's disks.
 
-**Test.** `TestAFloodFromATokenThatWritesWaitsInTheGateway` is marked as a known bug.
+**Test.** `TestAFloodFromATokenThatWritesWaitsInTheGateway`, `TestAFloodOfPushesWaitsInTheGatewayForTheCheckOfItsToken` and `TestAGrantThatWaitsForAPushHoldsNoPlace`.
 
-**Cost.** None.
+**Cost.** One caller has at most 64 calls of one route in flight on a gateway. Further ones wait up to 15 s, and then get 429.

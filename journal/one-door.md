@@ -20,6 +20,4 @@ its body, its memory, its turn. The MCP server and the web page are routes too. 
 
 These options were weighed by reading, and only the chosen ones were built.
 
-## What is left
-
-The admin and tokens that can push take no turn for a brief call, so a flood of those from such a token is bounded only by its connections.
+The admin and tokens that can push got [lines of their own](bug-writers-flood-has-no-bound.md) later.

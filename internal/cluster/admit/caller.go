@@ -20,13 +20,17 @@ const (
 	pusherPrefix  = "pusher:"
 )
 
-// Checker owns the work of checking a token that the queue doesn't know. Anyone can make tokens up, so it goes by the address.
-// Those that were refused before wait apart, so that a client that keeps trying one holds up nobody's first request.
-func (q *Queue) Checker(who *wire.Credentials, address string) Caller {
-	if q.refused.Contains(string(who.GetTokenHash())) {
-		return Caller(addressPrefix + address + " (refused tokens)")
+// Checker owns the work of checking a token that the queue doesn't know. Its user isn't known yet, so it goes by the address.
+// Anyone can make tokens up, or keep trying a dead one. So those wait apart from the ones that the cluster has issued.
+func (q *Queue) Checker(who *wire.Credentials, issued bool, address string) Caller {
+	line := " (other tokens)"
+	switch {
+	case q.refused.Contains(string(who.GetTokenHash())):
+		line = " (refused tokens)"
+	case issued:
+		line = " (issued tokens)"
 	}
-	return Caller(addressPrefix + address + " (new tokens)")
+	return Caller(addressPrefix + address + line)
 }
 
 // Writes reports whether the caller is the admin, or was last seen with a token that can push.

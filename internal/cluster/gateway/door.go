@@ -27,7 +27,7 @@ type load int
 const (
 	// probe is for a load balancer's checks, which must not wait behind the callers who share its address.
 	probe load = iota
-	// brief is a call or two to the catalog. The admin and pushers take no turn for it, so that no search holds up a write.
+	// brief is a call or two to the catalog.
 	brief
 	// listing is a page of the catalog's rows.
 	listing
@@ -54,6 +54,9 @@ const (
 	// toolPageBytes ends a page for a tool call, which holds all of it, decoded, to show 60 kB.
 	toolPageBytes = 512 << 10
 
+	// writersCalls is the brief calls that the admin and pushers may have in flight. One of them may have half of what is left, for each route.
+	writersCalls = 128
+
 	// doorPatience is how long a request waits at the door before it gets 429.
 	doorPatience = 15 * time.Second
 )
@@ -66,9 +69,9 @@ func (s *Server) admit(c *call, route route) error {
 	if err := s.recognize(c, route); err != nil {
 		return err
 	}
-	if route.who >= adminReader && !c.account.Writes() {
-		// The refusal that follows asks the catalog.
-		if err := s.takeTurn(c, cost.Request); err != nil {
+	if route.who >= adminReader && !c.caller.Admin {
+		// The check that follows asks the catalog.
+		if err := s.takeBriefTurn(c, route); err != nil {
 			return err
 		}
 	}
@@ -82,9 +85,7 @@ func (s *Server) admit(c *call, route route) error {
 	}
 	switch route.load {
 	case brief:
-		if !c.account.Writes() {
-			return s.takeTurn(c, cost.Request)
-		}
+		return s.takeBriefTurn(c, route)
 	case listing:
 		return s.takeRoomAndTurn(c, listingMemory, listingWork)
 	case toolCall:
@@ -131,7 +132,7 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 	if err != nil {
 		return err
 	}
-	c.account = s.cfg.Queue.Checker(c.caller, address)
+	c.account = s.cfg.Queue.Checker(c.caller, s.cfg.Signer.Stamped(c.stamped), address)
 	if err := s.takeTurn(c, cost.Request); err != nil {
 		return err
 	}
@@ -178,6 +179,22 @@ func (s *Server) takeTurn(c *call, work time.Duration) error {
 		ticket.Settle(work)
 		ticket.Leave()
 	})
+	return nil
+}
+
+// takeBriefTurn is takeTurn for a call or two to the catalog. The admin and pushers wait apart from all searches, and in a
+// line for each route. So a write waits only for its caller's others of the same kind.
+func (s *Server) takeBriefTurn(c *call, route route) error {
+	if !c.account.Writes() {
+		return s.takeTurn(c, cost.Request)
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), doorPatience)
+	defer cancel()
+	place, err := s.writersPlaces.Enter(ctx, c.account+admit.Caller(" "+route.pattern), admit.Need{Memory: 1})
+	if err != nil {
+		return err
+	}
+	c.endTurn = sync.OnceFunc(place.Leave)
 	return nil
 }
 

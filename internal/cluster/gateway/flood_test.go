@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // floodSize is more calls than the queue lets one caller have in flight.
@@ -21,8 +24,8 @@ const floodSize = 300
 type stuckCatalog struct {
 	Catalog
 	end <-chan struct{}
-	// While it is on, every token is the flood's but this one.
-	spared atomic.Pointer[string]
+	// While it is set, every token is the flood's but those with these hashes.
+	spared atomic.Pointer[[]string]
 	stuck  atomic.Int32
 }
 
@@ -32,7 +35,7 @@ func (s *stuckCatalog) hold() {
 }
 
 func (s *stuckCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	if spared, hash := s.spared.Load(), req.Credentials.GetTokenHash(); spared != nil && len(hash) > 0 && string(hash) != *spared {
+	if spared, hash := s.spared.Load(), req.Credentials.GetTokenHash(); spared != nil && len(hash) > 0 && !slices.Contains(*spared, string(hash)) {
 		s.hold()
 	}
 	return s.Catalog.Begin(ctx, req)
@@ -52,30 +55,40 @@ func startForFlood(t *testing.T) (*cluster, *stuckCatalog) {
 }
 
 // flood returns once each of its requests is in the catalog or in the queue.
-func (s *stuckCatalog) flood(c *cluster, spared, line string, token func(int) string) {
-	hash := hashToken(spared)
-	s.spared.Store(new(string(hash[:])))
+func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token func(int) string) {
+	var hashes []string
+	for _, secret := range spared {
+		hash := hashToken(secret)
+		hashes = append(hashes, string(hash[:]), string(sessionCookie(secret).hash()))
+	}
+	s.spared.Store(&hashes)
 	for i := range floodSize {
 		c.begin(token(i), line, 0, "")
 	}
-	c.eventually(func() bool { return int(s.stuck.Load())+c.cfg.Queue.State().Waiting >= floodSize })
+	c.eventually(func() bool {
+		return int(s.stuck.Load())+c.cfg.Queue.State().Waiting+c.server.writersPlaces.State().Waiting >= floodSize
+	})
 }
 
 func TestAFloodWithARefusedTokenHoldsUpNoNewToken(t *testing.T) {
 	c, catalog := startForFlood(t)
 	valid := c.token("ann")
-	c.refused(api.CodeUnauthenticated, "dead", "GET session", "")
-	catalog.flood(c, valid, "GET /api/v1/session", func(int) string { return "dead" })
+	dead := c.token("bob")
+	c.ok(root, "DELETE tokens", `{"user": "bob"}`)
+	c.refused(api.CodeUnauthenticated, dead, "GET session", "")
+	catalog.flood(c, []string{valid}, "GET /api/v1/session", func(int) string { return dead })
 	c.ok(valid, "GET session", "")
 }
 
 func TestAFloodOfMadeUpTokensHoldsUpNoNewToken(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a flood of made-up tokens gets a valid one from the same address 429 at its first use")
 	c, catalog := startForFlood(t)
 	valid := c.token("ann")
-	catalog.flood(c, valid, "GET /api/v1/session", func(i int) string { return fmt.Sprint("made-up-", i) })
+	session := c.signIn(c.token("bob"))
+	cookie := strings.TrimPrefix(session[1], cookieName+"=")
+	forger := rpc.NewSigner("another secret")
+	catalog.flood(c, []string{valid, cookie}, "GET /api/v1/session", func(int) string { return forger.Stamp(tokenPrefix + rand.Text()) })
 	c.ok(valid, "GET session", "")
+	c.ok("", "GET session", "", session...)
 }
 
 func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
@@ -86,14 +99,44 @@ func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "nothing but its connections bounds the brief calls of the admin or a pusher")
 			c, catalog := startForFlood(t)
 			flooder := token(c)
 			c.ok(flooder, "GET session", "")
-			catalog.flood(c, flooder, "GET /api/v1/repos/o/r", func(int) string { return flooder })
-			require.Less(t, int(catalog.stuck.Load()), floodSize, "the calls that the catalog has at once")
+			catalog.flood(c, []string{flooder}, "GET /api/v1/repos/o/r", func(int) string { return flooder })
+			require.LessOrEqual(t, int(catalog.stuck.Load()), writersCalls/2, "the calls that the catalog has at once")
+			c.ok(root, "DELETE tokens", `{"user": "hook"}`)
 		})
 	}
+}
+
+func TestAFloodOfPushesWaitsInTheGatewayForTheCheckOfItsToken(t *testing.T) {
+	c, catalog := startForFlood(t)
+	flooder := as[api.Token](c, c.ok(root, "POST tokens", `{"user": "hook", "push": ["o"]}`)).Token
+	c.ok(flooder, "GET session", "")
+	catalog.flood(c, nil, "POST /api/v1/push", func(int) string { return flooder })
+	require.LessOrEqual(t, int(catalog.stuck.Load()), writersCalls/2, "the calls that the catalog has at once")
+}
+
+// laggingCatalog has every change wait for a push that never becomes searchable.
+type laggingCatalog struct{ *stuckCatalog }
+
+func (l laggingCatalog) Submit(context.Context, *wire.Command) (*wire.Result, error) {
+	return &wire.Result{PushNumber: 1}, nil
+}
+
+func (l laggingCatalog) AwaitPush(context.Context, *wire.AwaitPushRequest) (*wire.Empty, error) {
+	l.hold()
+	return nil, context.Canceled
+}
+
+func TestAGrantThatWaitsForAPushHoldsNoPlace(t *testing.T) {
+	catalog := &stuckCatalog{end: t.Context().Done()}
+	c := start(t, func(cfg *Config) { catalog.Catalog = cfg.Catalog; cfg.Catalog = laggingCatalog{catalog} })
+	const grant = `{"public": true}`
+	for i := range floodSize {
+		c.begin(root, fmt.Sprint("PUT /api/v1/repos/o/r", i), len(grant), grant)
+	}
+	c.eventually(func() bool { return catalog.stuck.Load() == floodSize })
 }
 
 // silentCatalog answers no check of a token, and says how long each was given.

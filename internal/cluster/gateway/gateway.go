@@ -27,6 +27,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -68,6 +69,8 @@ type Config struct {
 	Trees    *tree.Store
 
 	Admin *AdminTokens
+	// Signer stamps tokens and cookies. A stamp gives no rights, only a line apart from made-up tokens.
+	Signer *rpc.Signer
 	// JWT is nil unless the code host signs users in.
 	JWT *JWTVerifier
 	// TrustedProxies are believed when they say whom they forward for.
@@ -93,6 +96,8 @@ type Server struct {
 	metrics *metrics
 	// The rooms hold the memory that the door gives out.
 	readersRoom, writersRoom *admit.Queue
+	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
+	writersPlaces *admit.Queue
 	// served holds the API's routes and the mounted ones.
 	served []route
 	// readiness lets concurrent checks share one call to the catalog.
@@ -169,8 +174,10 @@ var routes = []route{
 // New returns a Server, and registers its metrics.
 func New(cfg Config) *Server {
 	cfg.StallTime = cmp.Or(cfg.StallTime, limits.StallTime)
-	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), metrics: newMetrics(cfg), started: time.Now()}
+	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), started: time.Now()}
 	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
+	s.writersPlaces = admit.NewRoom(writersCalls)
+	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	for _, r := range routes {
 		s.add(r)

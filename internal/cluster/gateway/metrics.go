@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -19,12 +20,12 @@ type metrics struct {
 	mismatches prometheus.Gauge
 }
 
-func newMetrics(cfg Config) *metrics {
+func newMetrics(cfg Config, writersPlaces *admit.Queue) *metrics {
 	cfg.Metrics.MustRegister(clusterCollector{cfg.Catalog})
 	with := promauto.With(cfg.Metrics)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_queue_waiting", Help: "Requests that wait for their turn in this gateway.",
-	}, func() float64 { return float64(cfg.Queue.State().Waiting) })
+	}, func() float64 { return float64(cfg.Queue.State().Waiting + writersPlaces.State().Waiting) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_queue_memory_bytes", Help: "The memory that admitted requests have reserved in this gateway.",
 	}, func() float64 { return float64(cfg.Queue.State().Memory) })

@@ -61,7 +61,7 @@ func (s *Server) createToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	token := tokenPrefix + rand.Text()
+	token := s.cfg.Signer.Stamp(tokenPrefix + rand.Text())
 	hash := hashToken(token)
 	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + 1000*seconds, PushOwners: owners}
 	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})

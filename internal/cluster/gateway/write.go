@@ -71,6 +71,7 @@ func (s *Server) changeAfter(c *call, command *wire.Command, prepare func(contex
 // newReadersStillWait gives the pushes that a change's new readers wait for some time to become searchable.
 // The change has landed, so nothing that goes wrong here may turn the answer into an error.
 func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
+	c.endTurn() // A removal must not wait for its place behind grants.
 	pushes := result.Awaited
 	if result.PushNumber != 0 {
 		pushes = append(pushes, &wire.AwaitedPush{Repo: result.Repo, PushNumber: result.PushNumber})
