@@ -273,3 +273,31 @@ func TestARepositoryLagsUntilItsDeletionIsVisible(t *testing.T) {
 	require.Equal(t, "-", h.sees(0, "alice"))
 	require.Empty(t, behind())
 }
+
+func TestOldReaderListsAreDroppedOverManyEntries(t *testing.T) {
+	const repos, readers = 12, 3000
+	h := newHistory(t)
+	var create, narrow []*wire.Command
+	for repo := range repos {
+		principals := []string{fmt.Sprint("user:guest", repo)}
+		for reader := range readers - 1 {
+			principals = append(principals, fmt.Sprint("user:employee", reader))
+		}
+		name := fmt.Sprint("o/r", repo)
+		create = append(create, setReaders(name, principals...))
+		narrow = append(narrow, setReaders(name, "user:ann"))
+	}
+	h.write(&wire.Batch{}, create...)
+	h.write(&wire.Batch{}, narrow...)
+
+	rows := h.rowsIn(tableListsOf)
+	require.Equal(t, repos*readers+1, rows)
+	for range 2 * repos {
+		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+		left := h.rowsIn(tableListsOf)
+		require.LessOrEqual(t, rows-left, 2*readers, "rows that one entry deleted")
+		rows = left
+	}
+	require.Equal(t, 1, rows)
+	require.Equal(t, repos, h.rowsIn(tableFreeList))
+}

@@ -28,6 +28,7 @@ func (t *txn) moveHorizons() {
 	}
 	if t.since(4) {
 		t.sweepRosters()
+		t.sweepLists()
 	}
 	floor := m.SnapshotHorizon
 	for shard := range m.Cluster.GetShards() {

@@ -38,6 +38,7 @@ func (t *txn) useList(owner uint32, principals []string) uint32 {
 	} else {
 		id = t.newID(tableFreeList, &t.meta.LastList)
 		t.set(byHash, idBytes(id))
+		t.listRowsAdded += 1 + len(principals)
 		for _, principal := range principals {
 			t.set(in(tableListsOf).text(principal).id(id), nil)
 			t.listEdits[principal] = append(t.listEdits[principal], listEdit{id, true})
@@ -67,13 +68,41 @@ func (t *txn) unlist(k key) {
 	}
 	t.delete(k)
 	t.delete(listHashKey(list))
+	id := readID(k[1:])
+	if t.since(4) {
+		t.put(in(tableUnusedList).id(id), list)
+	} else {
+		t.dropList(id, list)
+	}
+}
+
+// sweepLists drops some of the lists that have no use left. One entry can end the last use of
+// many long ones, so their rows go over several. Meanwhile their readers read nothing through them.
+func (t *txn) sweepLists() {
+	// This keeps up with any traffic, as maxStep does.
+	left := sweptPerEntry + t.listRowsAdded
+	for k, value := range t.under(in(tableUnusedList)) {
+		if left <= 0 {
+			t.catchingUp = true
+			return
+		}
+		id, list := readID(k), &wire.ReaderList{}
+		t.decode(value, list)
+		t.delete(in(tableUnusedList).id(id))
+		t.dropList(id, list)
+		left -= 1 + len(list.Principals)
+	}
+}
+
+// dropList takes a list from its readers, and has its id freed.
+func (t *txn) dropList(id uint32, list *wire.ReaderList) {
 	if t.since(2) {
 		// A read that began before this entry may still use the list. It fails once the horizon has passed it.
-		t.later(tableAtHorizon, choreSet, in(tableFreeList).raw(k[1:]))
+		t.later(tableAtHorizon, choreSet, in(tableFreeList).id(id))
 	}
 	for _, principal := range list.Principals {
-		t.delete(in(tableListsOf).text(principal).raw(k[1:]))
-		t.listEdits[principal] = append(t.listEdits[principal], listEdit{readID(k[1:]), false})
+		t.delete(in(tableListsOf).text(principal).id(id))
+		t.listEdits[principal] = append(t.listEdits[principal], listEdit{id, false})
 	}
 }
 

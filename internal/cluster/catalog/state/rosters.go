@@ -56,13 +56,15 @@ func (t *txn) openDraft(name, team string) (*wire.Roster, *api.Error) {
 }
 
 // draftRoster adds members to a draft and takes others out. It changes no team.
-func (t *txn) draftRoster(c *wire.DraftTeam) (refusal *api.Error) {
+func (t *txn) draftRoster(c *wire.DraftTeam) *api.Error {
 	name, row := draftMark+string(c.Id), t.teamRow(c.Team)
 	roster := &wire.Roster{Team: c.Team, Draft: &wire.RosterDraft{TeamVersion: row.GetVersion()}}
 	if c.Continues {
-		if roster, refusal = t.openDraft(name, c.Team); refusal != nil {
-			return refusal
+		open, err := t.openDraft(name, c.Team)
+		if err != nil {
+			return err
 		}
+		roster = open
 	} else if _, begun := t.bytes(rosterKey(name)); begun {
 		return errStale("change") // It is a copy of the first part, and so late that its result is forgotten.
 	}

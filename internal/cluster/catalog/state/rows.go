@@ -32,6 +32,7 @@ const (
 	tableOwner      = 'o'
 	tableList       = 'L'
 	tableListByHash = 'l'
+	tableUnusedList = 'V'
 	tableListsOf    = 'p'
 	tableWord       = 'w'
 	tablePastWord   = 'W'

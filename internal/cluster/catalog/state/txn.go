@@ -25,6 +25,8 @@ type txn struct {
 	// chores counts the entry's chores. queued holds those that are yet to be stored, by table.
 	chores uint32
 	queued map[byte][]byte
+	// listRowsAdded counts the entry's new reader lists and their readers.
+	listRowsAdded int
 	// serial counts the commands before the one that is running.
 	serial int
 	// before is the position and counters that the entry found.
