@@ -15,9 +15,9 @@ a search by every user after each write of a team, and 15 ms of delay before a s
 **Fix.** The wait ends when the deletion is visible. The leader puts an entry's writes of teams before its other commands, so all of its joins find the same pending pushes.
 Neither changes how an entry folds, and the checker is as it was. Fifteen runs of the changed load then passed.
 
-**What is left,** with a test that is marked as expected to fail: if one entry holds a join, a push, and then a grant in that repository's settings, the grant's embargo still holds back the new member until the push is searchable.
-`lag` lists the repository, and the grant's answer waits.
+**A second round.** That left an entry with a join, a push and then a grant: the grant's embargo held back the new member. Putting teams first was the wrong way round. They now come after the entry's pushes and grants,
+so each join sees every push and embargo that can hold its members back, and its answer waits for them. A join that lands with a push now waits for it.
 
-**Test.** `TestADeletionEndsAWaitOnlyOnceSearchesSeeIt` and `TestNoPushComesBetweenTheJoinsOfAnEntry`.
+**Test.** `TestADeletionEndsAWaitOnlyOnceSearchesSeeIt`, `TestTheJoinsOfAnEntryComeAfterItsPushesAndGrants`, which fails in the old order, and `TestAJoinWaitsForThePushAndTheGrantOfItsOwnEntry`.
 
 **Cost.** An entry's commands are sorted by three ranks, where they were split in two. A wait that a deletion ends lasts as long as the deletion's own answer. Not timed.

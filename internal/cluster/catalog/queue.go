@@ -114,10 +114,10 @@ func (q *queue) take(limit int, membersMoved func(*wire.Command) int) (commands 
 
 // The turns in an entry. Its commands are all in flight together, so callers could have seen any order.
 const (
-	// An embargo goes by the teams before its entry. With a push between two joins, the second
-	// would hold back the members of the first, whose answer doesn't wait for that push.
-	teamsTurn = iota
-	usualTurn
+	usualTurn = iota
+	// An embargo goes by the teams before its entry, so it holds back those who join anywhere in that
+	// entry. A join's answer can wait only for the pushes and embargoes that came before it.
+	teamsTurn
 	// A stream of repeated pushes must not overtake every other write to their repository.
 	repeatsTurn
 )

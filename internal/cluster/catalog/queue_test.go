@@ -26,8 +26,8 @@ func TestAnEntryMovesFewMembersOfTeams(t *testing.T) {
 	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }), 1)
 }
 
-// Were the push between them, the second join would hold back the first one's member, whose answer waits for nothing.
-func TestNoPushComesBetweenTheJoinsOfAnEntry(t *testing.T) {
+// Were the push after a join, the grant or the other join would hold back its member, whose answer waits for nothing.
+func TestTheJoinsOfAnEntryComeAfterItsPushesAndGrants(t *testing.T) {
 	commands := map[string]*wire.Command{
 		"join":    {Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: "a"}}},
 		"repeat":  acceptCommand(&wire.Accept{Repeat: true}),
@@ -45,5 +45,5 @@ func TestNoPushComesBetweenTheJoinsOfAnEntry(t *testing.T) {
 	for _, cmd := range q.take(usualCommands, func(*wire.Command) int { return 0 }) {
 		order = append(order, string(cmd.Id))
 	}
-	require.Equal(t, []string{"join", "draft", "another", "push", "grant", "repeat"}, order)
+	require.Equal(t, []string{"push", "grant", "join", "draft", "another", "repeat"}, order)
 }

@@ -32,14 +32,16 @@ func (h *history) draft(team string, members ...string) *wire.Command {
 }
 
 // resultOf is write, for one command that may be refused.
-func (h *history) resultOf(cmd *wire.Command) *wire.Result {
+func (h *history) resultOf(commands ...*wire.Command) *wire.Result {
 	epoch := h.Meta().Epoch + 1
-	cmd.Id = fmt.Append(nil, "alone", epoch)
-	entry := h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Visible: epoch, Commands: []*wire.Command{cmd}}))
+	for i, cmd := range commands {
+		cmd.Id = fmt.Append(nil, "asked", epoch, i)
+	}
+	entry := h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Visible: epoch, Commands: commands}))
 	h.payloads = append(h.payloads, entry.Payload)
 	results, err := h.Apply(entry, func(stamp time.Time) time.Time { return stamp })
 	require.NoError(h.t, err)
-	return results[string(cmd.Id)]
+	return results[string(commands[len(commands)-1].Id)]
 }
 
 // awaited says which pushes the answer to a command waits for.
