@@ -4,8 +4,9 @@
 
 **Cause.** The time by which the fold drops tokens follows the stamps at up to ten times the real speed, to make up for outages.
 
-**Fix.** None: **this is still open.** At the real speed, every outage would keep expired rows longer by its length, for good. That is a change of the fold, and was not tried. While such a leader leads, it refuses those tokens anyway.
+**Fix.** That time now runs at the real speed, by the leaders' monotonic clocks. Outages put it behind for good, so a token is no longer filed under its expiry: the gateway says how long it lives, and it is filed under
+the log's time plus that. No wall clock enters into it. Taking the life from the expiry and the entry's stamp would have failed for a token that is made while the clock is wrong. While such a leader leads, it still refuses those tokens.
 
-**Test.** `TestAClockThatIsWrongForHoursDeletesNoLiveToken` is marked as a known bug.
+**Test.** `TestAClockThatIsWrongForDaysDeletesNoLiveToken`, whose first case was the marked one, and `TestAnOutageDelaysNoLaterTokensDeletion`.
 
-**Cost.** None.
+**Cost.** About 12 bytes in a token's row. A row outlasts its token by a day and the outages in its life, and is refused meanwhile. Log format 4. It is not on the path of a search or a push.

@@ -1935,7 +1935,11 @@ type AddToken struct {
 	// If any: the token reads nothing, and pushes to these owners. They are in lower case.
 	PushOwners []string `protobuf:"bytes,5,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	// If set, this is a browser's session, and this is the hash of the token that signed it in.
-	Parent        []byte `protobuf:"bytes,60,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent []byte `protobuf:"bytes,60,opt,name=parent,proto3" json:"parent,omitempty"`
+	// How long it lives at most, which no clock's error changes.
+	LifeMs int64 `protobuf:"varint,61,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
+	// In the catalog's row only: the time of the log at which that life has surely passed.
+	SpentMs       int64 `protobuf:"varint,62,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2010,6 +2014,20 @@ func (x *AddToken) GetParent() []byte {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *AddToken) GetLifeMs() int64 {
+	if x != nil {
+		return x.LifeMs
+	}
+	return 0
+}
+
+func (x *AddToken) GetSpentMs() int64 {
+	if x != nil {
+		return x.SpentMs
+	}
+	return 0
 }
 
 // RevokeTokens ends one token by its hash, or else all of a user's.
@@ -4115,8 +4133,8 @@ type Meta struct {
 	EarlierGenerations []*EpochRange `protobuf:"bytes,121,rep,name=earlier_generations,json=earlierGenerations,proto3" json:"earlier_generations,omitempty"`
 	// The sum of all Batch.elapsed_us.
 	AgeUs uint64 `protobuf:"varint,110,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	// It follows Batch.time_ms, but only forwards, and at a bounded multiple of the rate of age_us.
-	TrustedMs int64 `protobuf:"varint,111,opt,name=trusted_ms,json=trustedMs,proto3" json:"trusted_ms,omitempty"`
+	// The Batch.time_ms of the first entry of format 4. The time of the log is this plus age_us.
+	BeganMs int64 `protobuf:"varint,111,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// As in the newest Batch that had one.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4377,9 +4395,9 @@ func (x *Meta) GetAgeUs() uint64 {
 	return 0
 }
 
-func (x *Meta) GetTrustedMs() int64 {
+func (x *Meta) GetBeganMs() int64 {
 	if x != nil {
-		return x.TrustedMs
+		return x.BeganMs
 	}
 	return 0
 }
@@ -5041,7 +5059,7 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xa0\x01\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xd4\x01\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -5050,7 +5068,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vpush_owners\x18\x05 \x03(\tR\n" +
 	"pushOwners\x12\x16\n" +
-	"\x06parent\x18< \x01(\fR\x06parent\"6\n" +
+	"\x06parent\x18< \x01(\fR\x06parent\x12\x17\n" +
+	"\alife_ms\x18= \x01(\x03R\x06lifeMs\x12\x19\n" +
+	"\bspent_ms\x18> \x01(\x03R\aspentMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\xf6\x02\n" +
@@ -5225,7 +5245,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xfc\b\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xf8\b\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5265,9 +5285,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"lost_entry\x18z \x01(\x04R\tlostEntry\x12A\n" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
-	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x1d\n" +
-	"\n" +
-	"trusted_ms\x18o \x01(\x03R\ttrustedMs\x124\n" +
+	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
+	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xc4\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

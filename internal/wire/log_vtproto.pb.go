@@ -1911,6 +1911,20 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpentMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.LifeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Parent) > 0 {
 		i -= len(m.Parent)
 		copy(dAtA[i:], m.Parent)
@@ -3830,8 +3844,8 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.TrustedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustedMs))
+	if m.BeganMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganMs))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -5341,6 +5355,12 @@ func (m *AddToken) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LifeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LifeMs))
+	}
+	if m.SpentMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpentMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6167,8 +6187,8 @@ func (m *Meta) SizeVT() (n int) {
 	if m.AgeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
 	}
-	if m.TrustedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustedMs))
+	if m.BeganMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganMs))
 	}
 	if m.StoreMarker != nil {
 		l = m.StoreMarker.SizeVT()
@@ -11069,6 +11089,44 @@ func (m *AddToken) UnmarshalVT(dAtA []byte) error {
 				m.Parent = []byte{}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifeMs", wireType)
+			}
+			m.LifeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpentMs", wireType)
+			}
+			m.SpentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16226,9 +16284,9 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 		case 111:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrustedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganMs", wireType)
 			}
-			m.TrustedMs = 0
+			m.BeganMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16238,7 +16296,7 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrustedMs |= int64(b&0x7F) << shift
+				m.BeganMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,7 +87,7 @@ func (s *Server) addOnce(c *call, link *signInLink, add *wire.Command) error {
 // useUp records that a code has been used. The row is a session of no token, so it isn't listed, and other sessions don't displace it.
 func (s *Server) useUp(c *call, link *signInLink) error {
 	parent := sha512.Sum512_256(link.used)
-	row := &wire.AddToken{Hash: link.used, Parent: parent[:], ExpiresMs: link.expiresMs}
+	row := &wire.AddToken{Hash: link.used, Parent: parent[:], ExpiresMs: link.expiresMs, LifeMs: linkLife.Milliseconds()}
 	_, err := s.write(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}})
 	return err
 }

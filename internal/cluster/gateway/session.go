@@ -127,7 +127,7 @@ func (s *Server) signIn(c *call) error {
 	id := rand.Text()
 	secret := s.cfg.Signer.Stamp(rand.Text()) + lockOf(id)
 	cookie := sessionCookie(secret)
-	row := &wire.AddToken{User: session.User, Parent: c.tokenHash[:], ExpiresMs: c.began.Add(sessionLife).UnixMilli()}
+	row := &wire.AddToken{User: session.User, Parent: c.tokenHash[:], ExpiresMs: c.began.Add(sessionLife).UnixMilli(), LifeMs: sessionLife.Milliseconds()}
 	switch {
 	case session.Admin:
 		cookie = sessionCookie(secret + "." + byAdmin + "." + adminSeal(c.tokenHash, secret))

@@ -63,7 +63,8 @@ func (s *Server) createToken(c *call) error {
 	}
 	token := s.cfg.Signer.Stamp(tokenPrefix + rand.Text())
 	hash := hashToken(token)
-	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + 1000*seconds, PushOwners: owners}
+	lifeMs := 1000 * seconds
+	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + lifeMs, LifeMs: lifeMs, PushOwners: owners}
 	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})
 }
 

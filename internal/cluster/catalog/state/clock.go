@@ -2,36 +2,35 @@ package state
 
 import (
 	"time"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // An entry's stamp is its leader's wall clock, which may be wrong by any amount. So each entry also says
 // how long after the one before it came, by a monotonic clock. Their sum is the log's age: it misses
 // the time in which no catalog ran, but is never too high.
 
-const (
-	// catchUpFactor is how much faster than the log's age its trusted time may advance, which makes up for outages.
-	// A clock must be wrong for over two hours before that passes tokenGrace.
-	catchUpFactor = 10
-	// usualSkew is how far ahead a good clock may be.
-	usualSkew = time.Second
-)
+// usualSkew is how far ahead a good clock may be.
+const usualSkew = time.Second
 
 // advanceClock ages the log by this entry.
 func (t *txn) advanceClock() {
 	t.meta.AgeUs += t.batch.ElapsedUs
-	stamp := t.batch.TimeMs
-	if trusted := t.meta.TrustedMs; trusted != 0 {
-		stamp = min(max(stamp, trusted), trusted+int64(catchUpFactor*t.batch.ElapsedUs/1000))
+	if t.meta.BeganMs == 0 {
+		t.meta.BeganMs = t.batch.TimeMs
 	}
-	t.meta.TrustedMs = stamp
 }
 
-// surelyPassed returns a time that has passed, in Unix milliseconds, even if this entry's stamp is wrong.
+// logTime returns a time in Unix milliseconds that never runs faster than the real one. It falls behind by each outage.
+func logTime(meta *wire.Meta) int64 { return meta.BeganMs + int64(meta.AgeUs/1000) }
+
+// surelyPassed returns a time of the log that has passed. This entry's stamp is a second
+// opinion, for the tokens of older formats, in case the stamp that began the log's time was ahead.
 func (t *txn) surelyPassed() int64 {
 	if !t.since(4) {
 		return t.batch.TimeMs
 	}
-	return min(t.before.TrustedMs, t.batch.TimeMs)
+	return min(logTime(t.before), t.batch.TimeMs)
 }
 
 // DateUnobserved converts the stamp of an entry that this process didn't see written to its own clock.

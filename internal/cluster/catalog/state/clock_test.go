@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // writeAt is write, by a leader whose wall clock shows stamp, some time after the entry before. It moves the horizon.
@@ -43,19 +42,34 @@ func TestAWrongClockDeletesNoLiveToken(t *testing.T) {
 	}
 }
 
-func TestAClockThatIsWrongForHoursDeletesNoLiveToken(t *testing.T) {
-	knownbug.Expect(t, "a leader's clock that stays far ahead for hours deletes live tokens")
-	const wrongFor, life = 6, 12 * time.Hour
-	h, add := newHistory(t), addToken("hash", "ann")
-	add.GetAddToken().ExpiresMs = dawn.Add(life).UnixMilli()
-	h.write(&wire.Batch{}, add)
-	for range wrongFor {
-		h.writeAt(dawn.AddDate(1, 0, 0), time.Hour)
+func TestAClockThatIsWrongForDaysDeletesNoLiveToken(t *testing.T) {
+	const wrongFor, life = 100, 101 * time.Hour
+	ahead := dawn.AddDate(1, 0, 0)
+	for name, madeAt := range map[string]time.Time{"made before": dawn, "made meanwhile": ahead} {
+		t.Run(name, func(t *testing.T) {
+			h, add := newHistory(t), addToken("hash", "ann")
+			add.GetAddToken().ExpiresMs, add.GetAddToken().LifeMs = dawn.Add(life).UnixMilli(), life.Milliseconds()
+			h.writeAt(madeAt, 0, add)
+			for range wrongFor {
+				h.writeAt(ahead, time.Hour)
+			}
+			righted := dawn.Add(wrongFor * time.Hour)
+			h.writeAt(righted, time.Second)
+			_, err := h.search(&wire.Credentials{TokenHash: []byte("hash")}, "needle", righted)
+			require.NoError(t, err)
+		})
 	}
-	righted := dawn.Add(wrongFor * time.Hour)
-	h.writeAt(righted, time.Second)
-	_, err := h.search(&wire.Credentials{TokenHash: []byte("hash")}, "needle", righted)
-	require.NoError(t, err)
+}
+
+func TestAnOutageDelaysNoLaterTokensDeletion(t *testing.T) {
+	h, add := newHistory(t), addToken("hash", "ann")
+	back := dawn.AddDate(1, 0, 0)
+	add.GetAddToken().ExpiresMs = back.Add(time.Hour).UnixMilli()
+	h.writeAt(back, 0, add)
+	for hour := range 28 {
+		h.writeAt(back.Add(time.Duration(hour)*time.Hour), time.Hour)
+	}
+	require.Zero(t, h.rowsIn(tableToken))
 }
 
 func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -42,8 +43,14 @@ func readPayloads(t *testing.T, fixture string) (payloads [][]byte) {
 // replay applies a stored entry, whose commands may be refused: a 404 leaves a row too.
 func (h *history) replay(payload []byte) {
 	h.payloads = append(h.payloads, payload)
-	_, err := h.Apply(h.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
+	results, err := h.Apply(h.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
 	require.NoError(h.t, err)
+	for _, result := range results {
+		// The fixture of format 4 holds one refusal, since a 404 writes a row.
+		if h.Meta().Format < 4 || result.Refusal.GetCode() != api.CodeNotFound {
+			require.Nil(h.t, result.Refusal)
+		}
+	}
 }
 
 func replayFixture(t *testing.T, fixture string) *history {

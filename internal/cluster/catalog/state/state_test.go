@@ -84,7 +84,8 @@ func setReaders(name string, principals ...string) *wire.Command {
 }
 
 func addToken(hash, user string) *wire.Command {
-	return &wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{Hash: []byte(hash), User: user, ExpiresMs: dawn.Add(time.Hour).UnixMilli()}}}
+	token := &wire.AddToken{Hash: []byte(hash), User: user, ExpiresMs: dawn.Add(time.Hour).UnixMilli(), LifeMs: time.Hour.Milliseconds()}
+	return &wire.Command{Kind: &wire.Command_AddToken{AddToken: token}}
 }
 
 func TestSlowReadKeepsItsEpochAndLeavesNothingStaleBehind(t *testing.T) {

@@ -31,7 +31,7 @@ func (h *history) draft(team string, members ...string) *wire.Command {
 	return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: team, Roster: id}}}
 }
 
-// resultOf is write, for one command that may be refused.
+// resultOf is write, for commands that may be refused. It returns the result of the last.
 func (h *history) resultOf(commands ...*wire.Command) *wire.Result {
 	epoch := h.Meta().Epoch + 1
 	for i, cmd := range commands {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ func tokenKeys(token *wire.AddToken) []key {
 	keys := []key{
 		in(tableToken).raw(token.Hash),
 		in(tableUserToken).text(token.User).raw(token.Hash),
-		in(tableExpiry).epoch(uint64(token.ExpiresMs)).raw(token.Hash),
+		in(tableExpiry).epoch(uint64(cmp.Or(token.SpentMs, token.ExpiresMs))).raw(token.Hash),
 	}
 	if isSession(token) {
 		keys = append(keys, sessionsOf(token.Parent).epoch(token.Epoch).raw(token.Hash))
@@ -27,6 +28,9 @@ func tokenKeys(token *wire.AddToken) []key {
 func (t *txn) addToken(token *wire.AddToken) {
 	if t.since(2) {
 		token.Epoch = t.meta.Epoch
+	}
+	if token.LifeMs > 0 {
+		token.SpentMs = logTime(t.meta) + token.LifeMs
 	}
 	if isSession(token) {
 		t.admitSession(token)

@@ -200,7 +200,7 @@ func TestTokensThatExpireTogetherGoInSteps(t *testing.T) {
 	var commands []*wire.Command
 	for _, user := range people(0, maxExpired+10) {
 		cmd := addToken(user, user)
-		cmd.GetAddToken().ExpiresMs = dawn.Add(-tokenGrace - time.Hour).UnixMilli()
+		cmd.GetAddToken().ExpiresMs, cmd.GetAddToken().LifeMs = dawn.Add(-tokenGrace-time.Hour).UnixMilli(), 0
 		commands = append(commands, cmd)
 	}
 	h.write(&wire.Batch{}, commands...)
