@@ -372,7 +372,12 @@ paths:
   /healthz:
     get: {operationId: healthz, summary: The process is running, security: [], responses: &probe {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}}
   /readyz:
-    get: {operationId: readyz, summary: The gateway can answer searches, security: [], responses: *probe}
+    get:
+      operationId: readyz
+      summary: Searches and pushes work
+      description: Once it is 200, it stays so while the catalog answers and the gateway isn't stopping. An outage that stops only pushes doesn't change it.
+      security: []
+      responses: *probe
 
 components:
   securitySchemes:

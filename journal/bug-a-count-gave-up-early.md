@@ -4,9 +4,9 @@
 
 **Cause.** The fanout had one rule for every kind of call. The test of the promise used a stand-in for the fanout.
 
-**Fix.** A count waits until its deadline, unless the process was marked down and had ignored a ping for a second before the count began. Without that exception, every count
-would take its whole timeout for as long as a pair is away. A shard that one round has found missing isn't asked in the next.
+**Fix.** A count waits until its deadline. A shard that one round has found missing isn't asked in the next.
+At first a count didn't wait for a process that earlier requests had given up. That was narrower than the promise: one that began late in a pause lacked shards that came back within its timeout.
 
 **Test.** `TestACountWaitsForAPeerThatFallsSilent`.
 
-**Cost.** Counts take their whole timeout in the first seconds of such an outage, and may then be estimates.
+**Cost.** Counts take their whole timeout for as long as all replicas of a shard are silent, and may then be rough estimates. A process that has died on a live host refuses the call, and isn't waited for.

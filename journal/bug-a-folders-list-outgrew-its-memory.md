@@ -4,8 +4,9 @@
 
 **Cause.** Only the entries were counted. Each name also kept its whole block of paths.
 
-**Fix.** Names are copied, and the list ends once they take what 5,000 names of 255 bytes would. Common file systems allow no longer name.
+**Fix.** Names are copied, and the list is read and written in parts of 64 KiB of names, each with its own turn in the queue.
+The first fix ended the list at 1.2 MiB of names, which broke the promise of 5,000 entries.
 
-**Test.** `TestAFolderOfVeryLongNamesIsListedOnlyInPart`.
+**Test.** `TestAFolderIsListedWholeUpToItsLimitHoweverLongItsNames`, and the longest list in `test/strain`.
 
-**Cost.** None for a tree that can be checked out.
+**Cost.** A list of over 256 KiB has no `Content-Length`, and one that fails after that breaks its connection.

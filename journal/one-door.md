@@ -21,3 +21,8 @@ its body, its memory, its turn. The MCP server and the web page are routes too. 
 These options were weighed by reading, and only the chosen ones were built.
 
 The admin and tokens that can push got [lines of their own](bug-writers-flood-has-no-bound.md) later.
+
+## What `/readyz` says
+
+The API's description was changed to say only that searches work, and has its old words again. They hold from the first 200 on, as they did at 688d9fc, except in an outage that stops only pushes: of the object store, or a full etcd.
+All gateways would see that at once. If it failed the check, a load balancer would drop them all, and stop the searches that still work.

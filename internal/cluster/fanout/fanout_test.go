@@ -144,11 +144,9 @@ func TestPeersThatIgnorePingsForASecondAreGivenUp(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		first, twin := &fake{takes: paused}, &fake{takes: paused}
 		spread, _ := over(first, twin)
-		got := search(t, spread)
-		require.Empty(t, got.answered)
-		// The ping's last tick falls on a review, and either may come first.
-		const givenUp = 2*delay + time.Second
-		require.Contains(t, []time.Duration{givenUp, givenUp + delay/2}, got.took)
+		// With this delay, no review falls on the tick that ends the twin's second. The first review after it comes 1 ms later.
+		spread.Hedge = 14 * time.Millisecond
+		require.Equal(t, outcome{nil, 2*spread.Hedge + time.Second + time.Millisecond}, search(t, spread))
 		require.Equal(t, []int32{1, 1}, []int32{first.calls.Load(), twin.calls.Load()})
 	})
 }

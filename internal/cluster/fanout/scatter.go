@@ -85,8 +85,7 @@ type call[Resp any] struct {
 	groups []*group
 	began  time.Duration
 	hedged bool
-	// wasMute is how long the peer had ignored a ping when the call began, and hadServed its count of answers then.
-	wasMute   time.Duration
+	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 
 	resp Resp
@@ -216,7 +215,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		peer := g.untried[0]
 		g.untried = g.untried[1:]
 		if calls[peer] == nil {
-			calls[peer] = &call[Resp]{peer: peer, began: departure, wasMute: peer.muteFor(), hadServed: peer.served.Load()}
+			calls[peer] = &call[Resp]{peer: peer, began: departure, hadServed: peer.served.Load()}
 		}
 		calls[peer].groups = append(calls[peer].groups, g)
 	}

@@ -45,14 +45,10 @@ func (v *Verdict) ignores(peer *Peer, atLeast time.Duration) bool {
 // givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
 // The catalog's word only shortens that wait: it may be the catalog that is cut off.
 func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
-	if !c.hedged || now-c.began < s.hedge {
+	if s.patient || !c.hedged || now-c.began < s.hedge {
 		return false
 	}
-	down := c.peer.Down.Load()
-	switch {
-	case s.patient:
-		return down && c.wasMute >= minGiveUpAfter && s.verdict.ignores(c.peer, minGiveUpAfter)
-	case down:
+	if c.peer.Down.Load() {
 		return s.verdict.ignores(c.peer, minGiveUpAfter)
 	}
 	return s.verdict.ignores(c.peer, s.muteLimit)

@@ -167,6 +167,6 @@ func TestACountWaitsForAPeerThatFallsSilent(t *testing.T) {
 		spread, route := over(&fake{takes: paused})
 		route.Peers[0].Down.Store(true)
 		require.Equal(t, outcome{nil, 10 * time.Second}, count(t, spread))
-		require.Equal(t, outcome{nil, delay}, count(t, spread), "it was given up before this count began")
+		require.Equal(t, outcome{nil, 10 * time.Second}, count(t, spread), "though an earlier request has waited in vain")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -226,14 +227,24 @@ func endedContext(t *testing.T) context.Context {
 	return ctx
 }
 
-func TestAFolderOfVeryLongNamesIsListedOnlyInPart(t *testing.T) {
+func TestAFolderIsListedWholeUpToItsLimitHoweverLongItsNames(t *testing.T) {
 	c := start(t)
-	files := map[string]string{}
-	for i := range 1000 {
-		files[fmt.Sprintf("%4000d", i)] = "word"
+	files, want := map[string]string{}, []string{}
+	for i := range limits.FolderEntries {
+		// Some part ends with a file, and some with a folder.
+		name, inside := fmt.Sprintf("%04d%400s", i, ""), []string{"", "/a", "/a/b"}[i%3]
+		files["full/"+name+inside], files["over/"+name+inside] = "word", "word"
+		want = append(want, name)
 	}
+	files["over/z"] = "word"
 	c.pushPublic(files)
-	listed := c.ok("", "GET tree?repo=o/r", "")
-	require.Less(t, len(listed.body), 2<<20)
-	require.True(t, as[api.Tree](c, listed).Truncated)
+	for folder, truncated := range map[string]bool{"full": false, "over": true} {
+		listed := as[api.Tree](c, c.ok("", "GET tree?repo=o/r&path="+folder, ""))
+		var names []string
+		for _, entry := range listed.Entries {
+			names = append(names, entry.Name)
+		}
+		require.True(t, slices.Equal(want, names), "%d names", len(names))
+		require.Equal(t, truncated, listed.Truncated)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
-	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -27,9 +26,8 @@ const (
 	viewTimeout = 20 * time.Second
 	// maxRepairWait is how long a view waits for a bad tree to be rebuilt.
 	maxRepairWait = 3 * time.Second
-	// viewMemory holds a part of a tree, and the longest list of a folder. entryWork is for reading and sending one entry.
+	// viewMemory holds a part of a tree, and a part of a folder's list.
 	viewMemory = 1 << 20
-	entryWork  = 100 * cost.AnswerByte
 )
 
 // view is a path in a readable repository, at its indexed commit at one snapshot.
@@ -190,43 +188,4 @@ func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
 		return blob.ID{}, api.Errorf(api.CodeTooLarge, readElsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
 	}
 	return entry.Blob, nil
-}
-
-func (s *Server) folder(c *call) error {
-	ticket, err := s.admitView(c)
-	if err != nil {
-		return err
-	}
-	defer ticket.Leave()
-	v, err := s.openView(c)
-	if err != nil {
-		return err
-	}
-	v.path = strings.Trim(v.path, "/")
-	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
-	defer cancel()
-	var children []tree.Child
-	var more bool
-	err = s.readTree(ctx, v, func(t tree.Tree) (err error) {
-		children, more, err = t.List(ctx, []byte(v.path), limits.FolderEntries)
-		return err
-	})
-	if err != nil {
-		return unreadableTree(err)
-	}
-	ticket.Settle(time.Duration(len(children)) * entryWork)
-	if len(children) == 0 && v.path != "" {
-		return v.lacks("folder")
-	}
-	answer := api.Tree{Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Truncated: more}
-	answer.Path, _ = api.EncodePath(v.path)
-	for _, child := range children {
-		entry := api.TreeEntry{Type: api.EntryFolder}
-		if !child.Folder {
-			entry = api.TreeEntry{Type: api.EntryFile, Blob: child.Blob.String()}
-		}
-		entry.Name, entry.NameBase64 = api.EncodePath(string(child.Name))
-		answer.Entries = append(answer.Entries, entry)
-	}
-	return c.answer(answer)
 }

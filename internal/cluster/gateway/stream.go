@@ -64,6 +64,15 @@ func (s *stream) write() {
 	s.b = s.b[:0]
 }
 
+// writeRest ends the answer. One that was never flushed goes with its length.
+func (s *stream) writeRest() error {
+	if !s.c.written {
+		return s.c.send(http.StatusOK, s.contentType, s.b)
+	}
+	s.write()
+	return s.err
+}
+
 func (s *stream) Flush() error {
 	s.write()
 	s.c.Flush()
@@ -89,7 +98,7 @@ func (s *pageStream) AddLocation(at *api.Location) {
 
 func (s *pageStream) EndResult(r *api.Result) { s.endResult(r) }
 
-// end writes the rest of the page. A page that was never flushed goes with its length.
+// end writes the rest of the page.
 func (s *pageStream) end(page *api.SearchResponse) error {
 	if err := s.endPage(page); err != nil {
 		return err
@@ -97,11 +106,7 @@ func (s *pageStream) end(page *api.SearchResponse) error {
 	if err := s.c.holdAnswer(s.b); err != nil {
 		return err
 	}
-	if !s.c.written {
-		return s.c.send(http.StatusOK, s.contentType, s.b)
-	}
-	s.write()
-	return s.err
+	return s.writeRest()
 }
 
 // exportStream is a searcher.ExportOutput.

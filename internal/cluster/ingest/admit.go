@@ -73,14 +73,26 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 	return nil
 }
 
+// largePushes stands for their senders, once they are known to be large.
+const largePushes admit.Caller = "large pushes"
+
 // account is a push, as the budgets that are shared between senders know it.
 type account struct {
-	ctx    context.Context
-	sender admit.Caller
+	ctx     context.Context
+	sender  admit.Caller
+	arrived time.Time
 }
 
 func accountOf(ctx context.Context, sender Sender) account {
-	return account{ctx, admit.Caller("token " + string(sender.TokenHash))}
+	return account{ctx, admit.Caller("token " + string(sender.TokenHash)), time.Now()}
+}
+
+// setAside moves so many bytes of a budget from a ticket, which it ends, to the share of all large pushes. It doesn't wait.
+func (a account) setAside(budget *admit.Queue, ticket *admit.Ticket, bytes int64) (*admit.Ticket, error) {
+	defer ticket.Leave()
+	now, cancel := context.WithCancel(a.ctx)
+	cancel()
+	return account{ctx: now, sender: largePushes}.reserve(budget, bytes, "large pushes")
 }
 
 // reserve waits for so many bytes of a budget that other things of this kind are using.
@@ -99,16 +111,17 @@ func (a account) takePlace(places *admit.Queue) (*admit.Ticket, error) {
 	const patience = 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
-	return account{ctx, a.sender}.reserve(places, 1, "pushes")
+	return account{ctx: ctx, sender: a.sender}.reserve(places, 1, "pushes")
 }
 
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
 // piling up. It refuses nothing, since an acknowledgement needs no shard to be up.
-func (p *push) pace(ctx context.Context) error {
+// The delay counts from the push's arrival, since it may have waited for the memory of others that were delayed.
+func (p *push) pace(ctx context.Context, arrived time.Time) error {
 	defer observe(inBacklog, time.Now())
 	excess := int(p.before.PendingRepos) - calmBacklog
 	if excess > 0 && !p.repeat {
-		wait.Sleep(ctx, min(longestDelay, time.Duration(excess)*delayPerRepo))
+		wait.Sleep(ctx, min(longestDelay, time.Duration(excess)*delayPerRepo)-time.Since(arrived))
 	}
 	return ctx.Err()
 }

@@ -3,7 +3,7 @@ package ingest
 import (
 	"bufio"
 	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -55,6 +55,7 @@ type lineReader struct {
 	firstMemory      int64
 	pastFirst, aside bool
 
+	window  *window
 	in      *bufio.Reader
 	recycle func()
 	// line is the number of the last line read, and files how many the header promised.
@@ -76,11 +77,12 @@ type chunk struct {
 type span struct{ number, start, end int }
 
 func (in *Ingester) openBody(from account, body io.Reader, encoding string) (*lineReader, error) {
-	plain, release, err := in.decompress(from, body, encoding)
+	window := &window{budget: in.windows, from: from}
+	plain, release, err := in.decompress(window, body, encoding)
 	if err != nil {
 		return nil, err
 	}
-	r := &lineReader{budgets: in, from: from, in: readers.Get().(*bufio.Reader), recycle: release}
+	r := &lineReader{budgets: in, from: from, window: window, in: readers.Get().(*bufio.Reader), recycle: release}
 	r.in.Reset(plain)
 	return r, nil
 }
@@ -142,17 +144,16 @@ func (r *lineReader) next() (*chunk, error) {
 	return c, nil
 }
 
-// standAside moves the first chunk of a large push out of its sender's share, so that no small push waits for a large one's turn.
-func (r *lineReader) standAside() error {
-	if r.first == nil || r.aside {
+// standAside moves the first chunk and the window of a large push out of its sender's share, so that no small push waits for a large one.
+func (r *lineReader) standAside() (err error) {
+	if r.aside {
 		return nil
 	}
-	now, cancel := context.WithCancel(r.from.ctx)
-	cancel()
-	aside, err := account{now, "large pushes"}.reserve(r.budgets.firstChunks, r.firstMemory, "large pushes")
-	r.releaseFirst()
-	r.first, r.aside = aside, true
-	return err
+	r.aside = true
+	if r.first != nil {
+		r.first, err = r.from.setAside(r.budgets.firstChunks, r.first, r.firstMemory)
+	}
+	return cmp.Or(err, r.window.standAside())
 }
 
 // releaseFirst may be called again.

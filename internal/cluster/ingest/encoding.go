@@ -19,7 +19,7 @@ import (
 var gzips = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
 // decompress undoes a Content-Encoding. Unless it fails, the caller must call release when it has read enough.
-func (in *Ingester) decompress(from account, body io.Reader, encoding string) (plain io.Reader, release func(), err error) {
+func (in *Ingester) decompress(window *window, body io.Reader, encoding string) (plain io.Reader, release func(), err error) {
 	cores := in.decompressing
 	switch strings.ToLower(encoding) {
 	case "", "identity":
@@ -33,14 +33,45 @@ func (in *Ingester) decompress(from account, body io.Reader, encoding string) (p
 		return onCore{cores, z}, func() { gzips.Put(z) }, nil
 	case "zstd":
 		z := &zstdReader{frames: frames{body: bufio.NewReader(offCore{cores, body})}}
-		z.reserve = func(bytes int64) (*admit.Ticket, error) {
+		z.release = window.release
+		z.reserve = func(bytes int64) error {
 			cores.release()
 			defer cores.take()
-			return from.reserve(in.windows, bytes, "compressed pushes")
+			return window.reserve(bytes)
 		}
 		return onCore{cores, z}, z.close, nil
 	}
 	return nil, nil, api.Errorf(api.CodeInvalidRequest, "Use gzip, zstd or none.", "the Content-Encoding %.40q isn't supported", encoding)
+}
+
+// window is a zstd body's part of windowBudget. Any other body's is empty.
+type window struct {
+	budget *admit.Queue
+	from   account
+	ticket *admit.Ticket
+	bytes  int64
+}
+
+func (w *window) reserve(bytes int64) (err error) {
+	w.bytes = bytes
+	w.ticket, err = w.from.reserve(w.budget, bytes, "compressed pushes")
+	return err
+}
+
+// standAside charges it to large pushes from now on.
+func (w *window) standAside() (err error) {
+	w.from.sender = largePushes
+	if w.ticket != nil {
+		w.ticket, err = w.from.setAside(w.budget, w.ticket, w.bytes)
+	}
+	return err
+}
+
+func (w *window) release() {
+	if w.ticket != nil {
+		w.ticket.Leave()
+		w.ticket = nil
+	}
 }
 
 func unreadable(err error) error {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"runtime"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
@@ -134,7 +136,7 @@ func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
 	}
 	c := newCluster(t)
 	open := func(packed []byte) (io.Reader, func()) {
-		plain, release, err := c.decompress(accountOf(t.Context(), Sender{}), bytes.NewReader(packed), "zstd")
+		plain, release, err := c.decompress(&window{budget: c.windows, from: accountOf(t.Context(), Sender{})}, bytes.NewReader(packed), "zstd")
 		require.NoError(t, err)
 		return plain, release
 	}
@@ -157,6 +159,66 @@ func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
 		require.Error(t, err, "less its last %d bytes", cut)
 		release()
 	}
+}
+
+// streamed compresses a push as a pipe through zstd does, with a window that doesn't depend on its size.
+func streamed(t *testing.T, push *bytes.Buffer, window int) io.Reader {
+	var packed bytes.Buffer
+	encoder, err := zstd.NewWriter(&packed, zstd.WithWindowSize(window), zstd.WithEncoderConcurrency(1))
+	require.NoError(t, err)
+	_, err = encoder.Write(push.Bytes())
+	require.NoError(t, errors.Join(err, encoder.Flush(), encoder.Close()))
+	return &packed
+}
+
+// keepDecodersApart is for a test in a bubble, since a decoder has a channel that belongs to where it was made.
+func keepDecodersApart(t *testing.T) {
+	clear(zstds[:])
+	t.Cleanup(func() { clear(zstds[:]) })
+}
+
+func TestPushesThatWaitForEachOthersWindowsAreDelayedOnlyOnce(t *testing.T) {
+	keepDecodersApart(t)
+	synctest.Test(t, func(t *testing.T) {
+		const window = 1 << 20
+		c, began := newCluster(t), time.Now()
+		c.windows, c.pendingRepos = admit.NewRoom(2*window), 1_000_000
+		var pushes sync.WaitGroup
+		for i := range 20 {
+			packed := streamed(t, body(repoNumber(i), inline("a", "1")), window)
+			pushes.Go(func() {
+				_, err := c.Push(t.Context(), Sender{}, packed, "zstd", false)
+				assert.NoError(t, err)
+			})
+		}
+		pushes.Wait()
+		require.Less(t, time.Since(began), longestDelay+time.Second)
+	})
+}
+
+func TestASmallPushDoesNotWaitForALargeOnesWindow(t *testing.T) {
+	keepDecodersApart(t)
+	synctest.Test(t, func(t *testing.T) {
+		const window = 1 << 20
+		c := newCluster(t)
+		c.windows = admit.NewRoom(3 * window)
+		var others claim
+		require.True(t, c.memory.holdAll(t.Context(), &others, memoryBudget))
+		var large errgroup.Group
+		packed := streamed(t, body(repoNumber(1), bulk("v", 300, 8000)...), window)
+		large.Go(func() error {
+			_, err := c.Push(t.Context(), Sender{}, packed, "zstd", false)
+			return err
+		})
+		synctest.Wait()
+		began := time.Now()
+		_, err := c.Push(t.Context(), Sender{}, streamed(t, body(full("c1"), inline("a", "1")), 2*window), "zstd", false)
+		require.NoError(t, err)
+		require.Zero(t, time.Since(began))
+		c.memory.holdOnly(&others, 0)
+		require.NoError(t, large.Wait())
+		require.Zero(t, c.windows.State().Memory)
+	})
 }
 
 func TestLongLinesShareABudgetOfDiskAndAllArrive(t *testing.T) {

@@ -90,7 +90,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.pin(ctx)
-	if err := p.pace(ctx); err != nil {
+	if err := p.pace(ctx, lines.from.arrived); err != nil {
 		return nil, err
 	}
 	p.out = p.in.newOutput(ctx, p.before)

@@ -69,7 +69,8 @@ func (l *spooledLine) reserve() error {
 			l.tickets, l.reserved = append(l.tickets, ticket), l.reserved+spoolStep
 			return nil
 		}
-		if l.overdrawn = l.budgets.overdraft.TryAcquire(1); l.overdrawn {
+		if l.budgets.overdraft.TryAcquire(1) {
+			l.overdrawn = true
 			return nil
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 // freeWindow is the largest zstd window that needs no share of windowBudget. A small body has one this small.
@@ -24,11 +23,11 @@ var zstds [65]sync.Pool
 // zstdReader decodes a body whose frames may each have another window. It holds memory for the largest so far.
 type zstdReader struct {
 	frames frames
-	// reserve waits for a window's memory.
-	reserve func(bytes int64) (*admit.Ticket, error)
-	// Until the first frame there is no decoder, and for a small window no ticket.
+	// reserve waits for a window's memory, and release gives back any that it has.
+	reserve func(bytes int64) error
+	release func()
+	// Until the first frame there is no decoder.
 	decoder *zstd.Decoder
-	ticket  *admit.Ticket
 }
 
 func (r *zstdReader) Read(p []byte) (n int, err error) {
@@ -49,11 +48,11 @@ func (r *zstdReader) Read(p []byte) (n int, err error) {
 }
 
 // grow takes a decoder for the frame at which the last one stopped.
-func (r *zstdReader) grow() (err error) {
+func (r *zstdReader) grow() error {
 	r.close()
 	class := max(r.frames.wanted, classOf(freeWindow))
 	if 1<<class > freeWindow {
-		if r.ticket, err = r.reserve(1 << class); err != nil {
+		if err := r.reserve(1 << class); err != nil {
 			return err
 		}
 	}
@@ -71,10 +70,8 @@ func (r *zstdReader) close() {
 		_ = r.decoder.Reset(nil)
 		zstds[r.frames.class].Put(r.decoder)
 	}
-	if r.ticket != nil {
-		r.ticket.Leave()
-	}
-	r.decoder, r.ticket = nil, nil
+	r.release()
+	r.decoder = nil
 }
 
 // classOf returns the logarithm of a window's size, rounded up. A decoder refuses one that is past the limit.

@@ -88,21 +88,33 @@ type Child struct {
 	Blob blob.ID
 }
 
-// longestName is that of common file systems. Git allows more.
-const longestName = 255
+// next returns the least path that comes after a child and all that it holds, from its folder on.
+func (c *Child) next() []byte {
+	if c.Folder {
+		return slices.Concat(c.Name, []byte{'/' + 1})
+	}
+	return slices.Concat(c.Name, []byte{0})
+}
 
-// List returns the first limit children of a folder, which is empty for the root, and whether it has more.
-// It stops sooner once their names take what limit of the longestName would. It jumps over what subfolders hold.
-func (t Tree) List(ctx context.Context, folder []byte, limit int) (children []Child, more bool, err error) {
+// listBytes of names end a part of a list. Thousands of usual names fit.
+const listBytes = 64 << 10
+
+// List returns some children of a folder, which is empty for the root, and whether more follow. They come after a
+// child, unless that is nil. There are limit of them, or fewer if they take listBytes. It jumps over what subfolders hold.
+func (t Tree) List(ctx context.Context, folder []byte, after *Child, limit int) (children []Child, more bool, err error) {
 	var prefix []byte
 	if len(folder) > 0 {
 		prefix = slices.Concat(folder, []byte("/"))
 	}
+	first := prefix
+	if after != nil {
+		first = slices.Concat(prefix, after.next())
+	}
 	m := newMerger(t.cursors(false))
-	if err := m.seek(ctx, prefix); err != nil {
+	if err := m.seek(ctx, first); err != nil {
 		return nil, false, err
 	}
-	room := limit * longestName
+	room := listBytes
 	for len(m) > 0 && bytes.HasPrefix(m[0].entries[0].Path, prefix) {
 		entry, _, err := m.take(ctx)
 		if err != nil {
@@ -121,8 +133,9 @@ func (t Tree) List(ctx context.Context, folder []byte, limit int) (children []Ch
 			children = append(children, Child{Name: name, Blob: entry.Blob})
 			continue
 		}
-		children = append(children, Child{Name: name, Folder: true})
-		if err := m.seek(ctx, slices.Concat(prefix, name, []byte{'/' + 1})); err != nil {
+		subfolder := Child{Name: name, Folder: true}
+		children = append(children, subfolder)
+		if err := m.seek(ctx, slices.Concat(prefix, subfolder.next())); err != nil {
 			return nil, false, err
 		}
 	}

@@ -179,7 +179,7 @@ func requireHolds(r *repo, model map[string]tree.Entry, folders ...string) {
 				want = append(want, strings.SplitAfter(rest, "/")[0])
 			}
 		}
-		children, _, err := r.tree().List(r.Context(), []byte(folder), 1000)
+		children, _, err := r.tree().List(r.Context(), []byte(folder), nil, 1000)
 		require.NoError(r, err)
 		for _, child := range children {
 			got = append(got, string(child.Name)+map[bool]string{true: "/"}[child.Folder])
@@ -251,7 +251,7 @@ func TestLargeTreeStaysCheap(t *testing.T) {
 	require.Less(t, r.objects.bytes.Load(), int64(100<<10))
 
 	r.restart()
-	children, _, err := r.tree().List(t.Context(), []byte("src"), 1000)
+	children, _, err := r.tree().List(t.Context(), []byte("src"), nil, 1000)
 	require.NoError(t, err)
 	require.Len(t, children, files/10_000)
 	require.Less(t, r.objects.gets.Load(), int64(100), "about one block for each child")
