@@ -225,12 +225,37 @@ func TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt(t *testing.T) {
 		{"int readAll(x)", `symbol:/^read/ "All(x"`, "readAll", "All(x"},
 		{"int readAll(x)", `symbol:File.readAll "(x"`, "readAll", "(x"},
 		{"def is_set?(x)", `symbol:"is_set?" "?(x"`, "is_set?", "?(x"},
+		{"def is_set?(x)", `symbol:/set\?$/ "?(x"`, "is_set?", "?(x"},
+		{"def is_set?(x)", `symbol:/^is_/ "?(x"`, "is_set?", "?(x"},
 	} {
-		s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a"}],
+		s := newStub(t, `{"results": [{"language": "Ruby", "locations": [{"repo": "o/r", "path": "a"}],
 			"lines": [{"number": 1, "text": "`+c.text+`", "definition": true, "ranges": [[4, 13]]}]}]}`)
 		stdout, _, _ := run(t, "search", "--server", s.url, "-o", c.terms)
 		require.Equal(t, "o/r/a:1:"+c.name+"\no/r/a:1:"+c.other+"\n", stdout, c.terms)
 	}
+}
+
+func TestOnlyMatchesMarksOneThatTheLinesEndMayHaveCut(t *testing.T) {
+	isolate(t)
+	s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a"}],
+		"lines": [{"number": 1, "text": "id_111 id_22", "offset": 9, "truncated": true, "ranges": [[0, 6], [7, 12]]}]}]}`)
+	stdout, _, _ := run(t, "search", "--server", s.url, "-o", `/id_\d{3}/`)
+	require.Equal(t, "o/r/a:1:id_111\no/r/a:1:id_22…\n", stdout)
+}
+
+func TestAnEarlierReleasesUpIsRefusedClearly(t *testing.T) {
+	isolate(t)
+	earlier := newStub(t, "{}")
+	dir, err := local.Dir()
+	require.NoError(t, err)
+	withdraw, err := local.Announce(dir, local.Cluster{URL: earlier.url})
+	require.NoError(t, err)
+	defer withdraw()
+
+	t.Setenv("SPUR_TOKEN", "secret")
+	_, stderr, _ := run(t, "search", "x")
+	require.Contains(t, stderr, "is of an earlier release")
+	require.Empty(t, earlier.authorization)
 }
 
 func TestADamagedRepositoryIsNotUpToDate(t *testing.T) {

@@ -58,6 +58,12 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 		}
 	}
 	newest := running[0]
+	if newest.Address == "" {
+		return client.Config{}, &api.Error{
+			Message: "the 'spur up' at " + newest.URL + " is of an earlier release",
+			Hint:    "Stop it, and start it again with this program.",
+		}
+	}
 	if len(running) > 1 {
 		notef(cmd.ErrOrStderr(), "%d clusters are running here; using the newest, %s", len(running), newest.URL)
 	}

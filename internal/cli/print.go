@@ -153,7 +153,7 @@ func (p *printer) rows(name string, result api.Result) {
 		if p.hasContext() && last > 0 && row.Number > last+1 {
 			fmt.Fprint(p, "--\n")
 		}
-		for _, text := range p.texts(row.Line) {
+		for _, text := range p.texts(row.Line, result.Language) {
 			if name != "" {
 				fmt.Fprint(p, name+row.Separator())
 			}
@@ -175,17 +175,18 @@ func (p *printer) trimContext(lines []api.Line) []api.Line {
 }
 
 // texts returns what is printed of a line: all of it, or each match that isn't empty.
-func (p *printer) texts(line api.Line) []string {
+func (p *printer) texts(line api.Line, language string) []string {
 	if !p.onlyMatching {
 		return []string{p.marked(line)}
 	}
 	p.lostMatches = p.lostMatches || line.Truncated
-	found := matchesIn(p.finders, line)
+	found := matchesIn(p.finders, line, language)
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
 			for _, part := range unmerge(found, r) {
-				matches = append(matches, p.paint(colorMatch, line.Text[part[0]:part[1]]))
+				cut := api.Line{Truncated: line.Truncated && part[1] == len(line.Text)}
+				matches = append(matches, cut.Elide(p.paint(colorMatch, line.Text[part[0]:part[1]])))
 			}
 		}
 	}

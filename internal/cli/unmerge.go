@@ -8,13 +8,14 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // usualName is what a definition's name looks like, unless it is an operator's or the like.
 const usualName = `[\pL\pM\pN_$]+`
 
-// finder returns the matches of one term in a line.
-type finder func(line api.Line) [][2]int
+// finder returns the matches of one term in a line of a language.
+type finder func(line api.Line, language string) [][2]int
 
 // findersOf returns a finder for each term whose matches an answer marks. The server reports an invalid query.
 func findersOf(written string) (finders []finder) {
@@ -36,7 +37,7 @@ func findersOf(written string) (finders []finder) {
 
 func textFinder(term query.Term) finder {
 	matcher := match.Compile(term.Pattern)
-	return func(line api.Line) (found [][2]int) {
+	return func(line api.Line, _ string) (found [][2]int) {
 		_, _ = matcher.Each([]byte(line.Text), nil, func(start, end int) bool { // Only a yield can fail.
 			found = append(found, [2]int{start, end})
 			return true
@@ -53,11 +54,16 @@ func nameFinder(term query.Term) finder {
 			names = exact
 		}
 	}
-	return func(line api.Line) (found [][2]int) {
+	return func(line api.Line, language string) (found [][2]int) {
 		if !line.Definition {
 			return nil
 		}
-		for _, at := range names.FindAllStringIndex(line.Text, -1) {
+		// The grammar knows names with punctuation, but misses a definition that takes more than this line.
+		candidates := names.FindAllStringIndex(line.Text, -1)
+		for _, defined := range symbols.Find(symbols.GrammarOf(language), []byte(line.Text), nil) {
+			candidates = append(candidates, []int{defined.Start, defined.End})
+		}
+		for _, at := range candidates {
 			if matcher.Match([]byte(line.Text[at[0]:at[1]])) {
 				found = append(found, [2]int(at))
 			}
@@ -67,19 +73,19 @@ func nameFinder(term query.Term) finder {
 }
 
 // matchesIn returns the matches of all terms by their start, and the longest first. One term's are never merged, so it then needn't look.
-func matchesIn(finders []finder, line api.Line) (found [][2]int) {
+func matchesIn(finders []finder, line api.Line, language string) (found [][2]int) {
 	if len(finders) < 2 {
 		return nil
 	}
 	for _, find := range finders {
-		found = append(found, find(line)...)
+		found = append(found, find(line, language)...)
 	}
 	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
 	return found
 }
 
 // unmerge returns the matches that the API has merged into one range of a line, but for any that lies within another.
-// A range that they don't make up stays as it is: it has an unusual name, or a part of a match that the line doesn't hold whole.
+// A range that they don't make up stays as it is: it has a part of a match, or of a definition, that the line doesn't hold whole.
 func unmerge(matches [][2]int, merged [2]int) [][2]int {
 	var parts [][2]int
 	reached := merged[0]

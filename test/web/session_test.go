@@ -279,4 +279,9 @@ func linkSignsInOnce(b *tab, c *harness.Cluster) {
 	b.expectSays(".notice.error", "This link has been used")
 	b.expectTexts("#account a", "Sign in")
 	b.screenshot("used-link")
+
+	signInAndSearch(b, c)
+	b.open("/repos" + link)
+	b.expectTexts(".notice.error strong", "This link didn't sign you in")
+	b.expectTexts(".user", "ada")
 }

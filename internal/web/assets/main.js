@@ -98,9 +98,10 @@ function forget() {
 
 /**
  * @param {unknown} error
+ * @param {string} [title] replaces the usual one for that error
  * @returns {Page}
  */
-const failurePage = (error) => ({ title: "", content: h("div", { class: "browse" }, refusalNotice(error)), failed: true });
+const failurePage = (error, title) => ({ title: "", content: h("div", { class: "browse" }, refusalNotice(error, { title })), failed: true });
 
 /** @param {Page} page */
 function display(page) {
@@ -169,7 +170,7 @@ async function followHash(page) {
 history.scrollRestoration = "manual";
 startControls();
 requests.addEventListener("slow", (event) => fill(byId("waiting"), /** @type {CustomEvent<boolean>} */ (event).detail && slowNotice()));
-const badLink = await signInFromLink().then(() => undefined, failurePage);
+const badLink = await signInFromLink().then(() => undefined, (error) => failurePage(error, "This link didn't sign you in"));
 watchSession(() => {
   savePosition();
   forget();
