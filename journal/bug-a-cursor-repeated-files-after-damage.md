@@ -5,7 +5,7 @@
 **Cause.** A damaged repository was left out of the ranking at every snapshot, so the shared files fell to a tier past the cursor.
 
 **Fix.** A cursor carries the log's head at its first page. Repositories that were marked after that still rank, and are only left out of the results, as with a loss of access.
-Letting all damaged repositories rank would be simpler, but replicas may differ in what they kept of those. A salvage drops their locations, so **after one a cursor can still repeat a file.**
+Letting all damaged repositories rank would be simpler, but replicas may differ in what they kept of those. A salvage drops their locations, which [needed another fix](bug-a-cursor-repeated-files-after-a-salvage.md).
 
 **Test.** `TestACursorRepeatsNoFileAfterItsBestRepositoryIsDamaged`.
 

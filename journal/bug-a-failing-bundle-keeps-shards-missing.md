@@ -4,12 +4,24 @@
 
 **Cause.** A 5xx is no verdict, so the push is never given up. It had been published, so the deletion came behind it in each replica's queue.
 
-**Fix.** Only in part: **this is still open.** A replica now reports such a push as unreadable once its access table says that the repository is deleted.
+**A first fix** only let the deletion through. Giving the push up after a time would have freed the shards, but a store with some hosts down looks the same, and damage was final:
+shards skipped the push, later pushes lost their content, and the bundle was collected.
 
-Giving the push up after a time would free the shards, but a store with some hosts down looks the same, and damage is final: shards skip the push, later pushes lose their content, and the bundle is collected.
-It is safe only once the catalog keeps those bundles, and [the refill](bug-a-returning-replica-healed-nothing.md) reads them. Backups and the scrub would then have to pass an object that is kept and can't be read.
-Content that the skipped push named by id in another repository would need keeping too. That was not built.
+**Fix.** Damage by a bundle can now be undone, and so 30 seconds of failures beside a store that works withhold just that repository. Four things had to be kept for [the refill](bug-a-returning-replica-healed-nothing.md):
 
-**Test.** `TestDeletingItsRepositoryGivesUpABundleThatCannotBeRead`. `TestABundleThatCannotBeReadKeepsNoShardMissing` is marked as a known bug.
+| What | How |
+|---|---|
+| The bundles | A replica names them in its report, and may skip the push only once the log holds them for that repository. The refill sends from them what no replica has. The scrub and backups pass them by. |
+| The content of the push's good slices, and of later pushes | Shards publish what they can of these. The repository is withheld, so those locations do nothing but keep content. |
+| Content that the push named by its id | Its other locations may end, and only the unread slice lists it. So the replica gives a location to each file in the repository's tree whose content it has. |
+| Content that another repository named, and that only the unread bundle has | That repository's report names the bundles that the replica has skipped, so it holds them too. A replica remembers those only until it restarts. |
 
-**Cost.** None.
+Other ways were weighed, and not built. An index of every push by its repository would spare the reports their lists, and cost each push two more writes.
+Holding the snapshot horizon, or collecting nothing on that shard, would keep named content without the tree, but also deleted content, for as long as nobody mends the store.
+
+If the tree can't be read either, and the push names content, its shards still wait. That is now ended by a full push too.
+
+**Test.** `TestABundleThatCannotBeReadKeepsNoShardMissing`, `TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead` and `TestNoPushIsPassedOverBeforeItsBundlesAreKept`.
+
+**Cost.** The shards are missing for about 40 seconds first, also if the repository is deleted meanwhile. Each further bad bundle of a damaged repository takes its own verdict, where it was skipped at once.
+A bad bundle stays in the store until its repositories are healed. Log format 4.

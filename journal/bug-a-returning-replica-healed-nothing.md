@@ -11,7 +11,8 @@ A replica that the log no longer reaches is now set aside too, if a loss has bee
 The first attempt only repeated ordinary lookups, and was slow or failed in 4 of 6 runs. They avoid a replica that has just been silent, and the process had often set its folder aside as it came back.
 Sending the content instead can't work: a shard keeps decoded text, and nothing of a binary file.
 
-**Two cases are still open.** A process that no longer holds the shard isn't asked, so an operator must move its folder. And the content of later pushes of changes is still dropped.
+The content of later pushes of changes was at first still dropped. [It is now kept](bug-a-failing-bundle-keeps-shards-missing.md).
+A process that no longer holds the shard isn't asked, so an operator must move its folder.
 
 **Test.** `TestAReplicaThatReturnsHealsWhatWasGivenUp`, `TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent` and the three `TestARefill…`.
 

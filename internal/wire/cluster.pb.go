@@ -893,7 +893,9 @@ type GetRepoResponse struct {
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
-	NeedsFullPush bool         `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
+	NeedsFullPush bool `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
+	// For the admin, with needs_full_push: the bundles that may have content which shards lack. Only object and salt are set.
+	KeptBundles   []*BundleRef `protobuf:"bytes,140,rep,name=kept_bundles,json=keptBundles,proto3" json:"kept_bundles,omitempty"`
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1004,6 +1006,13 @@ func (x *GetRepoResponse) GetNeedsFullPush() bool {
 		return x.NeedsFullPush
 	}
 	return false
+}
+
+func (x *GetRepoResponse) GetKeptBundles() []*BundleRef {
+	if x != nil {
+		return x.KeptBundles
+	}
+	return nil
 }
 
 func (x *GetRepoResponse) GetStoreMarker() *StoreMarker {
@@ -3625,7 +3634,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x98\x03\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xcd\x03\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -3639,7 +3648,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
 	"\rpending_repos\x18P \x01(\rR\fpendingRepos\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
-	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x124\n" +
+	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
+	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"Z\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
@@ -3965,16 +3975,16 @@ var file_cluster_proto_goTypes = []any{
 	(*Cluster)(nil),                // 53: spur.Cluster
 	(*View)(nil),                   // 54: spur.View
 	(*Repo)(nil),                   // 55: spur.Repo
-	(*StoreMarker)(nil),            // 56: spur.StoreMarker
-	(*SetTeam)(nil),                // 57: spur.SetTeam
-	(*AddToken)(nil),               // 58: spur.AddToken
-	(*Node)(nil),                   // 59: spur.Node
-	(*Placement)(nil),              // 60: spur.Placement
-	(*LostPush)(nil),               // 61: spur.LostPush
-	(*Checkpoint)(nil),             // 62: spur.Checkpoint
-	(*Renewal)(nil),                // 63: spur.Renewal
-	(*Update)(nil),                 // 64: spur.Update
-	(*BundleRef)(nil),              // 65: spur.BundleRef
+	(*BundleRef)(nil),              // 56: spur.BundleRef
+	(*StoreMarker)(nil),            // 57: spur.StoreMarker
+	(*SetTeam)(nil),                // 58: spur.SetTeam
+	(*AddToken)(nil),               // 59: spur.AddToken
+	(*Node)(nil),                   // 60: spur.Node
+	(*Placement)(nil),              // 61: spur.Placement
+	(*LostPush)(nil),               // 62: spur.LostPush
+	(*Checkpoint)(nil),             // 63: spur.Checkpoint
+	(*Renewal)(nil),                // 64: spur.Renewal
+	(*Update)(nil),                 // 65: spur.Update
 	(*Command)(nil),                // 66: spur.Command
 	(*Run)(nil),                    // 67: spur.Run
 	(*Result)(nil),                 // 68: spur.Result
@@ -3991,95 +4001,96 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
 	53, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
 	55, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	56, // 10: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	55, // 11: spur.ListReposResponse.repos:type_name -> spur.Repo
-	50, // 12: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	2,  // 13: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	55, // 14: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	51, // 15: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	57, // 16: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	58, // 17: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	23, // 18: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	53, // 19: spur.Map.cluster:type_name -> spur.Cluster
-	59, // 20: spur.Map.nodes:type_name -> spur.Node
-	60, // 21: spur.Map.placements:type_name -> spur.Placement
-	61, // 22: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	62, // 23: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	63, // 24: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	56, // 25: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	34, // 26: spur.AccessPage.history:type_name -> spur.PastWord
-	64, // 27: spur.Updates.list:type_name -> spur.Update
-	39, // 28: spur.Reports.list:type_name -> spur.NodeReport
-	59, // 29: spur.NodeReport.node:type_name -> spur.Node
-	40, // 30: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	61, // 31: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	53, // 32: spur.Assignment.cluster:type_name -> spur.Cluster
-	65, // 33: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	52, // 34: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	53, // 35: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 36: spur.ClusterStatus.lag:type_name -> spur.Lag
-	49, // 37: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	48, // 38: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	59, // 39: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 40: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 41: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 42: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 43: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 44: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 45: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 46: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 47: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 48: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	26, // 49: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	30, // 50: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	32, // 51: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	35, // 52: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 53: spur.Catalog.Health:input_type -> spur.Empty
-	66, // 54: spur.Catalog.Submit:input_type -> spur.Command
-	22, // 55: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	25, // 56: spur.Catalog.Pin:input_type -> spur.PinRequest
-	37, // 57: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 58: spur.Catalog.Status:input_type -> spur.Empty
-	45, // 59: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	28, // 60: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	29, // 61: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	66, // 62: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	25, // 63: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	22, // 64: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42, // 65: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	67, // 66: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 67: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 68: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 69: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 70: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 71: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 72: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 73: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 74: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 75: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	27, // 76: spur.Catalog.GetMap:output_type -> spur.Map
-	31, // 77: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	33, // 78: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	36, // 79: spur.Catalog.Follow:output_type -> spur.Updates
-	47, // 80: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	68, // 81: spur.Catalog.Submit:output_type -> spur.Result
-	24, // 82: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 83: spur.Catalog.Pin:output_type -> spur.Empty
-	38, // 84: spur.Catalog.Report:output_type -> spur.Feeders
-	44, // 85: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	46, // 86: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	69, // 87: spur.Catalog.RepairTree:output_type -> spur.Commit
-	29, // 88: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	68, // 89: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	1,  // 90: spur.Catalog.RelayPin:output_type -> spur.Empty
-	24, // 91: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43, // 92: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 93: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	67, // [67:94] is the sub-list for method output_type
-	40, // [40:67] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	56, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	57, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	55, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
+	50, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	2,  // 14: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	55, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	51, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	58, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	59, // 18: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	23, // 19: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	53, // 20: spur.Map.cluster:type_name -> spur.Cluster
+	60, // 21: spur.Map.nodes:type_name -> spur.Node
+	61, // 22: spur.Map.placements:type_name -> spur.Placement
+	62, // 23: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	63, // 24: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	64, // 25: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	57, // 26: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	34, // 27: spur.AccessPage.history:type_name -> spur.PastWord
+	65, // 28: spur.Updates.list:type_name -> spur.Update
+	39, // 29: spur.Reports.list:type_name -> spur.NodeReport
+	60, // 30: spur.NodeReport.node:type_name -> spur.Node
+	40, // 31: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	62, // 32: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	53, // 33: spur.Assignment.cluster:type_name -> spur.Cluster
+	56, // 34: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	52, // 35: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	53, // 36: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 37: spur.ClusterStatus.lag:type_name -> spur.Lag
+	49, // 38: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	48, // 39: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	60, // 40: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 41: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 42: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 43: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 44: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 45: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 46: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 47: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 48: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 49: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	26, // 50: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	30, // 51: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	32, // 52: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	35, // 53: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 54: spur.Catalog.Health:input_type -> spur.Empty
+	66, // 55: spur.Catalog.Submit:input_type -> spur.Command
+	22, // 56: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	25, // 57: spur.Catalog.Pin:input_type -> spur.PinRequest
+	37, // 58: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 59: spur.Catalog.Status:input_type -> spur.Empty
+	45, // 60: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	28, // 61: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	29, // 62: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	66, // 63: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	25, // 64: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	22, // 65: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42, // 66: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	67, // 67: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 68: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 69: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 70: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 71: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 72: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 73: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 74: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 75: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 76: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	27, // 77: spur.Catalog.GetMap:output_type -> spur.Map
+	31, // 78: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	33, // 79: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	36, // 80: spur.Catalog.Follow:output_type -> spur.Updates
+	47, // 81: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	68, // 82: spur.Catalog.Submit:output_type -> spur.Result
+	24, // 83: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 84: spur.Catalog.Pin:output_type -> spur.Empty
+	38, // 85: spur.Catalog.Report:output_type -> spur.Feeders
+	44, // 86: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	46, // 87: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	69, // 88: spur.Catalog.RepairTree:output_type -> spur.Commit
+	29, // 89: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	68, // 90: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	1,  // 91: spur.Catalog.RelayPin:output_type -> spur.Empty
+	24, // 92: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43, // 93: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 94: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	68, // [68:95] is the sub-list for method output_type
+	41, // [41:68] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

@@ -2109,7 +2109,9 @@ type Accept struct {
 	// If set: the shards of all the repository's files, before and after this push, as a Roaring bitmap.
 	Occupied []byte `protobuf:"bytes,40,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	// It repeats the last acknowledged commit, whose id and digest it has, and stores nothing.
-	Repeat        bool `protobuf:"varint,100,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,100,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Its bundles have the content of every file that it adds.
+	SelfContained bool `protobuf:"varint,140,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2233,13 @@ func (x *Accept) GetOccupied() []byte {
 func (x *Accept) GetRepeat() bool {
 	if x != nil {
 		return x.Repeat
+	}
+	return false
+}
+
+func (x *Accept) GetSelfContained() bool {
+	if x != nil {
+		return x.SelfContained
 	}
 	return false
 }
@@ -3059,7 +3068,9 @@ type Renewal struct {
 	Through      uint64   `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	ByAnyReplica bool     `protobuf:"varint,3,opt,name=by_any_replica,json=byAnyReplica,proto3" json:"by_any_replica,omitempty"`
 	// The leader has found that no copy of the shard is whole.
-	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The epoch that last published a refill, or zero. It is at most through, and goes with it.
+	Refilled      uint64 `protobuf:"varint,5,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3122,11 +3133,20 @@ func (x *Renewal) GetLost() bool {
 	return false
 }
 
+func (x *Renewal) GetRefilled() uint64 {
+	if x != nil {
+		return x.Refilled
+	}
+	return 0
+}
+
 // LostPush names a push whose part for some shard can't be had.
 type LostPush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Repo          uint32                 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Repo  uint32                 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	// The bundles that may have content which the shard will lack. They are kept until the repository is healed.
+	Bundles       []string `protobuf:"bytes,3,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3173,6 +3193,13 @@ func (x *LostPush) GetRepo() uint32 {
 		return x.Repo
 	}
 	return 0
+}
+
+func (x *LostPush) GetBundles() []string {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
 }
 
 // MarkShardRepos marks repositories as damaged by the loss of a shard.
@@ -3257,7 +3284,9 @@ type Damage struct {
 	// When that push was published or the repository deleted, or zero.
 	HealedEpoch uint64 `protobuf:"varint,3,opt,name=healed_epoch,json=healedEpoch,proto3" json:"healed_epoch,omitempty"`
 	// When it was marked as damaged, or zero before format 4.
-	MarkedEpoch   uint64 `protobuf:"varint,4,opt,name=marked_epoch,json=markedEpoch,proto3" json:"marked_epoch,omitempty"`
+	MarkedEpoch uint64 `protobuf:"varint,4,opt,name=marked_epoch,json=markedEpoch,proto3" json:"marked_epoch,omitempty"`
+	// Shards still have what its pushes before this one published. It is zero after the loss of a shard, and before format 4.
+	FirstLost     uint64 `protobuf:"varint,5,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3316,6 +3345,13 @@ func (x *Damage) GetHealedEpoch() uint64 {
 func (x *Damage) GetMarkedEpoch() uint64 {
 	if x != nil {
 		return x.MarkedEpoch
+	}
+	return 0
+}
+
+func (x *Damage) GetFirstLost() uint64 {
+	if x != nil {
+		return x.FirstLost
 	}
 	return 0
 }
@@ -3891,11 +3927,15 @@ func (x *Hold) GetSalt() uint32 {
 type Push struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the cluster's pushes from 1.
-	Seq           uint64       `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Repo          uint32       `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
-	Bundles       []*BundleRef `protobuf:"bytes,3,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	Shards        []byte       `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
-	Bytes         uint64       `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Seq     uint64       `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Repo    uint32       `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	Bundles []*BundleRef `protobuf:"bytes,3,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Shards  []byte       `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	Bytes   uint64       `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// As in Accept.
+	SelfContained bool `protobuf:"varint,6,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
+	// It changes a damaged repository, so it may name content that is lost. A shard leaves those files out.
+	ToDamaged     bool `protobuf:"varint,7,opt,name=to_damaged,json=toDamaged,proto3" json:"to_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3963,6 +4003,20 @@ func (x *Push) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Push) GetSelfContained() bool {
+	if x != nil {
+		return x.SelfContained
+	}
+	return false
+}
+
+func (x *Push) GetToDamaged() bool {
+	if x != nil {
+		return x.ToDamaged
+	}
+	return false
 }
 
 // PushRow is the catalog's row for a recent push.
@@ -5073,7 +5127,7 @@ const file_log_proto_rawDesc = "" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xf6\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x9e\x03\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -5090,7 +5144,8 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
-	"\x06repeat\x18d \x01(\bR\x06repeat\"\xa4\x01\n" +
+	"\x06repeat\x18d \x01(\bR\x06repeat\x12&\n" +
+	"\x0eself_contained\x18\x8c\x01 \x01(\bR\rselfContained\"\xa4\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -5158,25 +5213,29 @@ const file_log_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1b\n" +
 	"\tbad_files\x18\x02 \x03(\tR\bbadFiles\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12$\n" +
-	"\x0eby_any_replica\x18\x04 \x01(\bR\fbyAnyReplica\"z\n" +
+	"\x0eby_any_replica\x18\x04 \x01(\bR\fbyAnyReplica\"\x96\x01\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\tbad_files\x18\x01 \x03(\tR\bbadFiles\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
 	"\x0eby_any_replica\x18\x03 \x01(\bR\fbyAnyReplica\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"0\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
+	"\brefilled\x18\x05 \x01(\x04R\brefilled\"J\n" +
 	"\bLostPush\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04repo\x18\x02 \x01(\rR\x04repo\"l\n" +
+	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x18\n" +
+	"\abundles\x18\x03 \x03(\tR\abundles\"l\n" +
 	"\x0eMarkShardRepos\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\rR\athrough\"\x94\x01\n" +
+	"\athrough\x18\x04 \x01(\rR\athrough\"\xb3\x01\n" +
 	"\x06Damage\x12!\n" +
 	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
 	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +
 	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\x12!\n" +
-	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\"=\n" +
+	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\x12\x1d\n" +
+	"\n" +
+	"first_lost\x18\x05 \x01(\x04R\tfirstLost\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +
@@ -5226,13 +5285,16 @@ const file_log_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vobject_size\x18\x03 \x01(\x04R\n" +
 	"objectSize\x12\x12\n" +
-	"\x04salt\x18\x04 \x01(\aR\x04salt\"\x85\x01\n" +
+	"\x04salt\x18\x04 \x01(\aR\x04salt\"\xcb\x01\n" +
 	"\x04Push\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
 	"\abundles\x18\x03 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xc8\x02\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12%\n" +
+	"\x0eself_contained\x18\x06 \x01(\bR\rselfContained\x12\x1d\n" +
+	"\n" +
+	"to_damaged\x18\a \x01(\bR\ttoDamaged\"\xc8\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +

@@ -2047,6 +2047,18 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SelfContained {
+		i--
+		if m.SelfContained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Repeat {
 		i--
 		if m.Repeat {
@@ -2906,6 +2918,11 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refilled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refilled))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Lost {
 		i--
 		if m.Lost {
@@ -2972,6 +2989,15 @@ func (m *LostPush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Bundles) > 0 {
+		for iNdEx := len(m.Bundles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Bundles[iNdEx])
+			copy(dAtA[i:], m.Bundles[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bundles[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.Repo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repo))
@@ -3083,6 +3109,11 @@ func (m *Damage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstLost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLost))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MarkedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedEpoch))
@@ -3627,6 +3658,26 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ToDamaged {
+		i--
+		if m.ToDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SelfContained {
+		i--
+		if m.SelfContained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
@@ -5436,6 +5487,9 @@ func (m *Accept) SizeVT() (n int) {
 	if m.Repeat {
 		n += 3
 	}
+	if m.SelfContained {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5751,6 +5805,9 @@ func (m *Renewal) SizeVT() (n int) {
 	if m.Lost {
 		n += 2
 	}
+	if m.Refilled != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refilled))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5766,6 +5823,12 @@ func (m *LostPush) SizeVT() (n int) {
 	}
 	if m.Repo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Repo))
+	}
+	if len(m.Bundles) > 0 {
+		for _, s := range m.Bundles {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5814,6 +5877,9 @@ func (m *Damage) SizeVT() (n int) {
 	}
 	if m.MarkedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkedEpoch))
+	}
+	if m.FirstLost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6043,6 +6109,12 @@ func (m *Push) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.SelfContained {
+		n += 2
+	}
+	if m.ToDamaged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11633,6 +11705,26 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repeat = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelfContained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelfContained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13525,6 +13617,25 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilled", wireType)
+			}
+			m.Refilled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Refilled |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13614,6 +13725,38 @@ func (m *LostPush) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bundles", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bundles = append(m.Bundles, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13921,6 +14064,25 @@ func (m *Damage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MarkedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLost", wireType)
+			}
+			m.FirstLost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLost |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15319,6 +15481,46 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelfContained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelfContained = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

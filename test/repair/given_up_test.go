@@ -4,18 +4,18 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // awaitFiles waits for an answer from every shard with exactly these files.
@@ -64,21 +64,98 @@ func TestAReplicaThatReturnsHealsWhatWasGivenUp(t *testing.T) {
 	}
 }
 
+// failFor makes objects unreadable until the function that it returns is called.
+func (c *cluster) failFor(paths ...string) (mend func()) {
+	saved := map[string]string{}
+	for _, path := range paths {
+		saved[path] = filepath.Join(c.t.TempDir(), "saved")
+		require.NoError(c.t, os.Link(path, saved[path]))
+	}
+	c.fail(paths...)
+	return func() {
+		for path, copied := range saved {
+			_, err := os.Lstat(path)
+			require.NoError(c.t, err, "it has been collected")
+			require.NoError(c.t, os.Rename(copied, path))
+		}
+	}
+}
+
 func TestABundleThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "one bundle for which the store answers 5xx keeps its shards missing for every repository")
-	c := launch(t, 1, 2)
+	c := start(t, 1, 2)
 	w := c.fill()
+	w["o/waiting"] = files("waiting", 5)
 	c.kill(harness.Shard)
-	c.fail(c.made("bundle", func() { c.pushFull("o/waiting", "1", files("waiting", 5)) })...)
+	var bundles []string
+	trees := c.made("tree", func() {
+		bundles = c.made("bundle", func() { c.pushFull("o/waiting", "1", w["o/waiting"]) })
+	})
+	mend := c.failFor(append(bundles, trees...)...)
 	c.restart(harness.Gateway)
 	c.StartAll()
-	// A bundle with bad bytes is given up within 20 seconds.
-	require.Eventually(t, func() bool {
-		page, err := c.admin.Search(t.Context(), contract.Search{Query: "content:needle"})
-		return err == nil && page.Shards.Missing == 0
-	}, time.Minute, time.Second)
+	c.requireAll(w, "o/waiting")
+	mend()
 	c.awaitFiles(w)
+	c.requireAll(w)
+}
+
+func TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead(t *testing.T) {
+	c := start(t, 1, 2, often)
+	w := c.fill()
+	old, fresh, later := files("old", 2), files("fresh", 3), files("later", 3)
+	c.pushFull("o/waiting", "1", old)
+	// The push that can't be read copies files by their ids, and the next one removes the originals.
+	var copies, named, removals []contract.File
+	for _, file := range old {
+		copies = append(copies, contract.File{Path: "copy/" + file.Path, Content: file.Content})
+		named = append(named, contract.File{Path: "copy/" + file.Path, Blob: contract.BlobID(file.Content)})
+		removals = append(removals, contract.File{Path: file.Path, Delete: true})
+	}
+	c.kill(harness.Shard)
+	only := c.made("bundle", func() { c.pushFull("o/waiting", "2", slices.Concat(old, named, fresh)) })
+	c.push(contract.Push{Repo: "o/waiting", Commit: "3", Base: new("2"), Files: removals})
+	mend := c.failFor(only...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	w["o/waiting"] = slices.Concat(copies, fresh, later)
+	c.requireAll(w, "o/waiting")
+
+	c.push(contract.Push{Repo: "o/waiting", Commit: "4", Base: new("3"), Files: later})
+	c.Await("every other bundle to be collected", func(context.Context) error {
+		return none(slices.DeleteFunc(c.objects("bundle"), func(path string) bool { return path == only[0] }))
+	})
+	require.Contains(t, c.succeed("backup", "--to", filepath.Join(t.TempDir(), "backup")), "o/waiting")
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w, "o/waiting")
+
+	mend()
+	c.restart(harness.Gateway) // By now it tries only rarely.
+	c.awaitFiles(w)
+	c.requireAll(w)
+	require.Zero(t, c.spur("verify").ExitCode)
+	c.Await("the bundle to be collected", func(context.Context) error { return none(c.objects("bundle")) })
+}
+
+func TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository(t *testing.T) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	var w world
+	bundles := c.made("bundle", func() { w = c.fill() })
+	process := c.Members(harness.Shard)[0]
+	process.Stop()
+	for shard := range shards {
+		require.NoError(t, aside.Move(filepath.Join(process.Dir, fmt.Sprint("shard-", shard))))
+	}
+	c.remove(bundles...)
+	c.restart(harness.Gateway)
+	process.Start()
+	c.awaitFiles(w)
+	c.awaitRepaired()
+	c.Await("its content to be offered to pushes", func(ctx context.Context) error {
+		missing, err := c.admin.MissingBlobs(ctx, contract.BlobID(w["o/first"][0].Content))
+		return errors.Join(err, none(missing))
+	})
+	c.wipe(process)
+	c.requireAll(w)
 }
 
 func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {

@@ -61,7 +61,7 @@ func TestWipedReplicaIsRebuiltBesideItsTwinThoughNoCheckpointCanBeRead(t *testin
 	c.requireAll(w)
 }
 
-func TestABundleThatCannotBeReadIsPassedBesideATwinAndNeverGivenUp(t *testing.T) {
+func TestABundleThatCannotBeReadIsPassedBesideATwin(t *testing.T) {
 	c := start(t, 1, 2)
 	w := c.fill()
 	w["o/missed"] = files("missed", 5)
@@ -70,23 +70,6 @@ func TestABundleThatCannotBeReadIsPassedBesideATwinAndNeverGivenUp(t *testing.T)
 	c.restart(harness.Gateway)
 	c.StartAll()
 	c.AwaitHealthy()
-	c.requireAll(w)
-
-	w["o/waiting"] = files("waiting", 5)
-	c.kill(harness.Shard)
-	only := c.made("bundle", func() { c.pushFull("o/waiting", "1", w["o/waiting"]) })[0]
-	data, err := os.ReadFile(only)
-	require.NoError(t, err)
-	c.fail(only)
-	c.restart(harness.Gateway)
-	c.StartAll()
-	// The attempts are a second apart by then, so this outlasts the time after which a replica would be sure of damage.
-	for _, m := range c.Members(harness.Shard) {
-		c.awaitLog("attempt=33", m)
-	}
-	mended := filepath.Join(t.TempDir(), "bundle")
-	require.NoError(t, os.WriteFile(mended, data, 0o600))
-	require.NoError(t, os.Rename(mended, only))
 	c.requireAll(w)
 }
 

@@ -270,11 +270,12 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 		return nil
 	}
 	var salt frame.Salt
-	var held bool
+	var held, givenUp bool
 	if err := s.read(func(v *state.View) error {
 		salt, held = v.BundleSalt(name)
+		givenUp = v.IsOnlyKeptForRefill(name)
 		return nil
-	}); err != nil || !held {
+	}); err != nil || !held || givenUp {
 		return err
 	}
 	why := &wire.RenewCheckpoints{}

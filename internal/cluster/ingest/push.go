@@ -50,6 +50,8 @@ type push struct {
 	occupied roaring.Bitmap
 	// adds and removes count operations.
 	adds, removes int
+	// namesContent says that some add has only the id of its content.
+	namesContent bool
 	// memory is its part of memoryBudget.
 	memory claim
 }
@@ -120,7 +122,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
-	accept.Occupied = p.fewerShards()
+	accept.Occupied, accept.SelfContained = p.fewerShards(), !p.namesContent
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
@@ -297,6 +299,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		p.references.note(ctx, f, p.repeat)
 		if !f.unchanged {
 			p.adds++
+			p.namesContent = p.namesContent || f.reference
 			if p.storing() {
 				if err := p.out.add(f); err != nil {
 					return err

@@ -2,12 +2,14 @@ package ingest
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -15,12 +17,13 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A refill heals a damaged repository whose content is all still on some replica. It is the full push
-// that a client would send, made from the stored tree, with every file named by its id. So it is refused as that would be.
+// A refill heals a damaged repository whose content is all on some replica, or in a bundle that was kept for it and
+// can be read again. It is the full push that a client would send, made from the stored tree. So it is refused as that would be.
 
 const (
 	// A repository is tried about every refillEvery at first, and then ever more rarely.
@@ -28,7 +31,10 @@ const (
 	longestRefillPause = 10 * time.Minute
 )
 
-var errNothingToRefill = errors.New("a full push is on its way already")
+var (
+	errNothingToRefill = errors.New("a full push is on its way already")
+	errContentIsGone   = errors.New("some of its content is on no replica, and in no bundle that can be read")
+)
 
 // RefillDamaged tries to heal the repositories that list names, one at a time, until ctx ends.
 func (in *Ingester) RefillDamaged(ctx context.Context, list func(context.Context) ([]string, error)) {
@@ -72,8 +78,12 @@ func (in *Ingester) Refill(ctx context.Context, name string) error {
 	if !before.NeedsFullPush || last == nil {
 		return errNothingToRefill
 	}
-	sender, stored := Sender{refills: true}, in.cfg.Trees.Open(last.Tree)
-	files, err := countWhole(ctx, stored, in.newReferences(sender, before.Point()))
+	r := &refill{in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), lacking: map[blob.ID]tree.Entry{}}
+	r.bundles = slices.DeleteFunc(before.KeptBundles, func(ref *wire.BundleRef) bool {
+		_, err := in.cfg.Store.Get(ctx, ref.Object, 0, 1)
+		return err != nil
+	})
+	files, err := r.countWhole(ctx)
 	if err != nil {
 		return err
 	}
@@ -81,41 +91,111 @@ func (in *Ingester) Refill(ctx context.Context, name string) error {
 	header := api.PushHeader{Repo: name, Commit: last.Id, Base: &last.Id, Full: true, Files: files}
 	body, into := io.Pipe()
 	defer body.Close()
-	go func() { into.CloseWithError(writeFullPush(ctx, into, header, stored)) }()
-	_, _, err = in.land(ctx, sender, body, "")
+	go func() { into.CloseWithError(r.writePush(ctx, into, header)) }()
+	_, _, err = in.land(ctx, Sender{refills: true}, body, "")
 	return err
 }
 
-// countWhole counts a tree's files. It fails at the first whose content is gone, before anything has been stored in vain.
-func countWhole(ctx context.Context, stored tree.Tree, content *references) (files int, err error) {
-	for entry, err := range stored.Scan(ctx) {
+// refill is one attempt to heal a repository.
+type refill struct {
+	in   *Ingester
+	tree tree.Tree
+	at   wire.Point
+	// bundles are those of the kept ones that the store answers for.
+	bundles []*wire.BundleRef
+	// lacking holds the first file of each blob that no replica has.
+	lacking map[blob.ID]tree.Entry
+}
+
+// countWhole counts the tree's files. It fails if the content of one is gone, before anything has been stored in vain.
+func (r *refill) countWhole(ctx context.Context) (files int, err error) {
+	var batch []tree.Entry
+	for entry, err := range r.tree.Scan(ctx) {
 		if err != nil {
 			return 0, err
 		}
 		files++
 		if !entry.Oversized && entry.Blob != blob.Empty {
-			content.need(ctx, entry.Blob)
+			entry.Path = slices.Clone(entry.Path)
+			batch = append(batch, entry)
 		}
-		if err := content.refusal(); err != nil {
-			return 0, err
+		if len(batch) == lookupBatch {
+			r.noteLacking(ctx, batch)
+			batch = batch[:0]
+		}
+		if len(r.lacking) > 0 && len(r.bundles) == 0 {
+			return 0, errContentIsGone
 		}
 	}
-	content.lookUp(ctx)
-	return files, content.refusal()
+	r.noteLacking(ctx, batch)
+	return files, r.readLacking(ctx, func(tree.Entry, []byte) error { return nil })
 }
 
-func writeFullPush(ctx context.Context, into io.Writer, header api.PushHeader, stored tree.Tree) error {
+func (r *refill) noteLacking(ctx context.Context, files []tree.Entry) {
+	ids := make([]blob.ID, len(files))
+	for i, file := range files {
+		ids[i] = file.Blob
+	}
+	found := r.in.cfg.FindAnywhere(ctx, r.at, ids)
+	for _, file := range files {
+		if _, noted := r.lacking[file.Blob]; !noted && found[file.Blob] == nil {
+			r.lacking[file.Blob] = file
+		}
+	}
+}
+
+// readLacking passes each lacking blob once, from the bundles.
+func (r *refill) readLacking(ctx context.Context, each func(file tree.Entry, content []byte) error) error {
+	left, onShard := map[blob.ID]bool{}, map[uint32]bool{}
+	for id := range r.lacking {
+		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
+	}
+	for _, ref := range r.bundles {
+		if len(left) == 0 {
+			break
+		}
+		data, err := r.in.cfg.Store.Get(ctx, ref.Object, 0, -1)
+		if err != nil {
+			continue // What is lacking may be in the others.
+		}
+		for stored := range bundle.Blobs(data, ref, func(shard uint32) bool { return onShard[shard] }) {
+			id := blob.ID(stored.Id)
+			if !left[id] {
+				continue
+			}
+			delete(left, id)
+			if err := each(r.lacking[id], stored.Content); err != nil {
+				return err
+			}
+		}
+	}
+	if len(left) > 0 {
+		return errContentIsGone
+	}
+	return nil
+}
+
+// writePush sends the lacking content first, so that all other files can be named by their ids.
+func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushHeader) error {
 	out := bufio.NewWriter(into)
 	write := func(line any) error { return errors.Join(json.MarshalWrite(out, line), out.WriteByte('\n')) }
 	if err := write(header); err != nil {
 		return err
 	}
-	for entry, err := range stored.Scan(ctx) {
+	err := r.readLacking(ctx, func(file tree.Entry, content []byte) error {
+		return write(api.PushLine{PathBase64: file.Path, Attributes: file.Attributes.Unpack(), ContentBase64: content})
+	})
+	if err != nil {
+		return err
+	}
+	for entry, err := range r.tree.Scan(ctx) {
 		if err != nil {
 			return err
 		}
 		line := api.PushLine{PathBase64: entry.Path, Attributes: entry.Attributes.Unpack()}
 		switch {
+		case bytes.Equal(r.lacking[entry.Blob].Path, entry.Path):
+			continue
 		case entry.Oversized:
 			line.Oversized = true
 		case entry.Blob == blob.Empty:

@@ -81,7 +81,7 @@ func TestARefillNeedsAllContentAndLandsOnNoLaterCommit(t *testing.T) {
 	c := newCluster(t)
 	c.must(full("c1"), inline("plain", "a"))
 	d := &damagedCluster{cluster: c, lacksContent: true}
-	require.Equal(t, api.CodeMissingBlobs, outcome(d.refill(t)))
+	require.ErrorIs(t, d.refill(t), errContentIsGone)
 	require.Equal(t, 1, c.objects("bundle"))
 
 	d.lacksContent = false

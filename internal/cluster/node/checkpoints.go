@@ -132,13 +132,19 @@ func (r *replica) renewCheckpoints() {
 		case <-r.ctx.Done():
 			return
 		}
+		refilledAt := r.refilledAt.Load()
 		kept, err := r.checkpoints(r.ctx)
-		if err == nil {
+		if err == nil && kept.Head >= refilledAt {
 			why := kept.Renewal
-			if why == nil || !why.ByAnyReplica && !why.Lost && !r.feed.uploads(r.number) {
+			if why.GetRefilled() == 0 {
+				r.refilledAt.CompareAndSwap(refilledAt, 0)
+			}
+			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number))
+			if mayUpload {
+				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
+			} else if why.GetRefilled() == 0 {
 				continue
 			}
-			r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
 		}
 		r.askToRenew()
 		wait.Sleep(r.ctx, jitter(renewPause))

@@ -96,6 +96,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	}
 	r := newReplica(h, engine)
 	r.lastLoss.Store(kept.LastLoss)
+	r.refilledAt.Store(kept.Renewal.GetRefilled())
 	if kept.Renewal != nil {
 		r.askToRenew()
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -86,22 +87,31 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 
 // listPinned lists repositories at the visible epoch, and keeps their trees until ctx ends.
 func (r *relocation) listPinned(ctx context.Context, after uint32) (*wire.ListReposResponse, error) {
-	begun, err := r.feed.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	at, err := r.pinVisible(ctx)
 	if err != nil {
 		return nil, err
 	}
-	at := begun.Point()
-	if at.Cluster.History() != r.feed.history || at.Epoch < r.from.Epoch {
+	if at.Epoch < r.from.Epoch {
 		return nil, fmt.Errorf("searches are at epoch %d, which doesn't follow the checkpoint's %d", at.Epoch, r.from.Epoch)
 	}
 	r.newest, r.shards = max(r.newest, at.Epoch), at.Cluster.GetShards()
-	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: at.Epoch, Objects: at.Epoch}); err != nil {
-		return nil, err
-	}
 	if err := r.feed.advanced.Until(ctx, func() bool { return r.feed.table.Epoch() >= at.Epoch }); err != nil {
 		return nil, err
 	}
 	return r.feed.Catalog.ListRepos(ctx, &wire.ListReposRequest{Snapshot: at.Epoch, After: after, Limit: relocatedRepos})
+}
+
+// pinVisible keeps the trees of the visible epoch, and all later ones, until ctx ends.
+func (h *host) pinVisible(ctx context.Context) (wire.Point, error) {
+	begun, err := h.feed.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	if err != nil {
+		return wire.Point{}, err
+	}
+	at := begun.Point()
+	if at.Cluster.History() != h.feed.history {
+		return at, errors.New("searches are in another history")
+	}
+	return at, h.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: at.Epoch, Objects: at.Epoch})
 }
 
 // readTree adds a repository's files. It waits out an outage of the store, and gives a tree up only if that alone keeps failing.

@@ -39,11 +39,16 @@ type replica struct {
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
 	lastLoss atomic.Uint64
+	// refilledAt is the epoch of a refill that the shard's checkpoints may not be past yet, or zero. Until they are,
+	// the store may lack some of the replica's content, so no push may name any by its id.
+	refilledAt atomic.Uint64
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}
 	obstructed wait.Signal
 	// lastUpload belongs to the holder of Node.uploading.
 	lastUpload uploadMark
+	// skipped names the bundles that the replica has gone on without. It belongs to applySteps.
+	skipped []string
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
@@ -115,6 +120,9 @@ func (r *replica) receive(u update) {
 		Horizon:  u.SnapshotHorizon, Access: u.Access, Cleared: u.Cleared,
 	}}
 	if slices.Contains(u.Renew, r.number) {
+		if len(u.Cleared) > 0 {
+			r.refilledAt.Store(u.Epoch)
+		}
 		r.askToRenew()
 	}
 	for i, push := range u.Accepted {
@@ -197,6 +205,9 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 	}()
 	return r.retry(r.ctx, "apply", func() error {
 		for _, needed := range s.needs {
+			if needed.push.ToDamaged {
+				r.engine.LeaveOutLacking(needed.push)
+			}
 			if needed.lostAt.Load() == 0 {
 				continue
 			}
@@ -211,7 +222,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 		}
 		push := s.needs[slices.Index(s.Published, gap.Seq)]
 		if !slices.ContainsFunc(lacking, func(o *obstacle) bool { return o.pushes[0] == push }) {
-			o := &obstacle{pushes: []*staging{push}, noContent: err}
+			o := &obstacle{pushes: []*staging{push}, noContent: err, lenders: slices.Clip(r.skipped)}
 			lacking = append(lacking, o)
 			r.meet(o)
 		}

@@ -105,6 +105,9 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch, req.Hash) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
+		if forPush := !req.Text && !req.Anywhere; forPush && r.refilledAt.Load() != 0 {
+			found = nil
+		}
 		if err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}

@@ -39,6 +39,8 @@ type staging struct {
 	abandoned atomic.Bool
 	// lostAt is an epoch by which the log had given it up, or zero.
 	lostAt atomic.Uint64
+	// unread says that some slice of it was passed over for that reason.
+	unread atomic.Bool
 	// left counts the bundles to go. done is closed after the last.
 	left atomic.Int32
 	done chan struct{}
@@ -110,6 +112,9 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	failures := 0
 	staged := r.retry(ctx, "stage", func() error {
 		if len(unread.unsettled()) == 0 {
+			for _, s := range shares {
+				s.unread.Store(true)
+			}
 			return nil
 		}
 		if err := lane.Acquire(ctx, weight); err != nil {

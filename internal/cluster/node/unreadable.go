@@ -21,6 +21,8 @@ const (
 	// sureAfter is how long the store must call an object absent or corrupt, while it
 	// serves others, before a replica says that it can't be had.
 	sureAfter = 10 * time.Second
+	// unreadSureAfter is the same for a bundle that the store only fails to give. That is more likely to pass by itself.
+	unreadSureAfter = 30 * time.Second
 	// obstacleCheck spaces a blocked replica's questions to the catalog.
 	obstacleCheck = 500 * time.Millisecond
 	// feederAttempts at a slice come before a replica turns to the store. They outlast a gateway's restart.
@@ -30,7 +32,7 @@ const (
 // errUnreadable means that the store answered, and that a slice is absent or corrupt.
 var errUnreadable = errors.New("no good copy of the slice was found")
 
-// errOnlyUnread means that a store which works gives no verdict on a slice's bundle. Another replica may have applied it, but it isn't lost.
+// errOnlyUnread means that a store which works gives no verdict on a slice's bundle. It may yet give it.
 var errOnlyUnread = errors.New("the store fails for this bundle alone")
 
 // readOwnStore is for a slice that a feeder calls damaged, or keeps failing to give. That feeder's store may be
@@ -67,7 +69,9 @@ type obstacle struct {
 	pushes []*staging
 	// noContent is set if the push was read, and names content that the replica lacks.
 	noContent error
-	// onlyUnread keeps the replica from ever being sure.
+	// lenders are the bundles that the replica had gone on without by then, which may have that content.
+	lenders []string
+	// onlyUnread says that the last attempt ended with errOnlyUnread.
 	onlyUnread atomic.Bool
 
 	// Under replica.mu.
@@ -79,10 +83,25 @@ type obstacle struct {
 func (o *obstacle) unsettled() (pushes []*wire.LostPush) {
 	for _, s := range o.pushes {
 		if !s.abandoned.Load() && s.lostAt.Load() == 0 {
-			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo})
+			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo, Bundles: o.bundlesToKeep(s)})
 		}
 	}
 	return pushes
+}
+
+// bundlesToKeep returns those that may have content which the replica will lack if it goes on without a push.
+func (o *obstacle) bundlesToKeep(s *staging) []string {
+	if o.noContent != nil {
+		return o.lenders
+	}
+	return bundlesOf(s.push)
+}
+
+func bundlesOf(push *wire.Push) (names []string) {
+	for _, ref := range push.Bundles {
+		names = append(names, ref.Object)
+	}
+	return names
 }
 
 // meet notes that an obstacle is still there, and reports whether it is new.
@@ -110,15 +129,11 @@ func (r *replica) listObstacles() []*obstacle {
 	return slices.Collect(maps.Keys(r.obstacles))
 }
 
-// unreadable returns the pushes that the replica is sure that it can't take, and those of deleted
-// repositories that it hasn't been able to read, since nothing is lost with them. The caller holds mu.
+// unreadable returns the pushes that the replica is sure that it can't take. The caller holds mu.
 func (r *replica) unreadable() (pushes []*wire.LostPush) {
 	for o := range r.obstacles {
-		for _, push := range o.unsettled() {
-			isDeleted := r.feed.table.Word(push.Repo, r.feed.table.Epoch()) == 0
-			if o.sure || isDeleted && o.onlyUnread.Load() {
-				pushes = append(pushes, push)
-			}
+		if o.sure {
+			pushes = append(pushes, o.unsettled()...)
 		}
 	}
 	return pushes
@@ -181,20 +196,14 @@ func (r *replica) confirm(obstacles []*obstacle) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, o := range obstacles {
-		if down != nil || o.onlyUnread.Load() {
+		if down != nil {
 			o.since = time.Now()
 		}
-		o.sure = o.noContent != nil || time.Since(o.since) >= sureAfter
+		patience := sureAfter
+		if o.onlyUnread.Load() {
+			patience = unreadSureAfter
+		}
+		o.sure = o.noContent != nil || time.Since(o.since) >= patience
 	}
 	return down
-}
-
-// skip leaves a push that was given up with nothing to publish at an epoch.
-func (r *replica) skip(s *staging, epoch uint64) error {
-	// A search from after the publication may be from before the loss, and not withhold the repository.
-	if lostAt := s.lostAt.Load(); epoch < lostAt {
-		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
-	}
-	r.engine.Discard(s.push.Seq)
-	return r.engine.Stage(r.ctx, s.push, nil, nil)
 }

@@ -236,6 +236,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 		})
 	}
 	for shard := range v.Meta().Cluster.Shards {
+		c.noteUnstoredRefill(v, shard)
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
 			c.shardOf[what] = shard
@@ -257,6 +258,18 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	}
 	err = copies.Wait()
 	return own, err
+}
+
+// noteUnstoredRefill has a backup go on to a later state if this one calls a repository healed, and may lack its content.
+func (c *copier) noteUnstoredRefill(v *state.View, shard uint32) {
+	refilled, kept := v.Renewal(&shard).GetRefilled(), v.Checkpoints(&shard)
+	if c.Restore || refilled == 0 || len(kept) > 0 && kept[0].Epoch >= refilled {
+		return
+	}
+	what := fmt.Sprintf("a checkpoint of shard %d with the repository that was healed at epoch %d", shard, refilled)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shardOf[what], c.lacking[what] = shard, errors.New(what)
 }
 
 func kindOf(name string) string {

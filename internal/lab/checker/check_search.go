@@ -47,7 +47,10 @@ func (j judge) search(s *search) error {
 	for i, p := range s.Pages {
 		w.turnTo(p, i)
 		w.refusal(w.excuses()...)
-		w.expiry(s.Pages[0].Start)
+		// A loss of data may change the order of a search's pages, which ends its cursor.
+		if mayBeReordered := j.MayLoseData && i > 0 && !s.Export; !mayBeReordered {
+			w.expiry(s.Pages[0].Start)
+		}
 	}
 	if s.Pages[0].Count != nil {
 		w.count(s.Pages[0])

@@ -3,9 +3,11 @@ package bundle
 import (
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"math"
 
 	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // Check verifies every checksum of a whole bundle. If its table is good, bad lists
@@ -41,4 +43,25 @@ func tableLength(data []byte) int {
 		return 0
 	}
 	return len(data) - slices
+}
+
+// Blobs yields the blobs in those slices of a whole bundle that are good, and that wanted picks by their shard.
+func Blobs(data []byte, ref *wire.BundleRef, wanted func(shard uint32) bool) iter.Seq[*wire.Blob] {
+	return func(yield func(*wire.Blob) bool) {
+		offset := tableLength(data)
+		table, _ := parseTable(data[:offset], frame.Salt(ref.GetSalt())) // A bad table has no rows.
+		for _, row := range table {
+			stored := data[offset:][:row.length]
+			offset += int(row.length)
+			if !wanted(row.shard) {
+				continue
+			}
+			slice, _ := DecodeSlice(ref, stored) // A bad slice is nil.
+			for _, blob := range slice.GetBlobs() {
+				if !yield(blob) {
+					return
+				}
+			}
+		}
+	}
 }

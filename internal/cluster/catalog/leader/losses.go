@@ -8,8 +8,11 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// maxLosses keeps an entry small. The rest are decided again for the next.
-const maxLosses = 256
+// maxLosses and maxLostBundles keep an entry small. The rest are decided again for the next.
+const (
+	maxLosses      = 256
+	maxLostBundles = 2000
+)
 
 // losses returns the pushes and the shards of which no good copy is left.
 //
@@ -32,7 +35,23 @@ func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32
 		}
 		pushes = append(pushes, slices.DeleteFunc(unreadable, v.GivenUp)...)
 	}
-	return pushes[:min(len(pushes), maxLosses)], shards[:min(len(shards), maxLosses)]
+	return fitInEntry(pushes), shards[:min(len(shards), maxLosses)]
+}
+
+// fitInEntry returns the first pushes, each once, though many shards have reported it.
+func fitInEntry(pushes []*wire.LostPush) (some []*wire.LostPush) {
+	taken, bundles := map[uint64]bool{}, 0
+	for _, push := range pushes {
+		if len(some) == maxLosses || bundles >= maxLostBundles {
+			break
+		}
+		if !taken[push.Seq] {
+			taken[push.Seq] = true
+			some = append(some, push)
+			bundles += len(push.Bundles)
+		}
+	}
+	return some
 }
 
 // agreed returns the pushes that none of a shard's replicas can read, or else whether none can be restored.

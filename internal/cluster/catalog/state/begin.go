@@ -68,7 +68,10 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")
 	}
 	view.Damaged, resp.Damaged, resp.DamagedRepos = s.damaged()
-	view.DamagedSince = v.damagedSince(req.RankedAt, content)
+	view.DamagedSince, err = s.damagedSince(req.RankedAt)
+	if err != nil {
+		return nil, err
+	}
 	if len(req.KnownDamaged) > 0 && bytes.Equal(req.KnownDamaged, view.Damaged.GetHash()) {
 		view.Damaged = &wire.RepoSet{Hash: req.KnownDamaged}
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -14,9 +15,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A repository is damaged once the log says that some of its data is gone for good.
+// A repository is damaged once the log says that some of its data can't be had.
 // Shards may then leave out any of its pushes so far, so it is withheld at every epoch
-// until a later push that replaces all its files is published.
+// until a later push that replaces all its files is published. What couldn't be read
+// may come back, so the bundles that shards went on without are kept until then.
 
 // markedAtOnce keeps the fold of one MarkShardRepos to tens of milliseconds.
 const markedAtOnce = 2000
@@ -130,23 +132,47 @@ func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 	return set, names, count
 }
 
-// damagedSince returns the repositories that are withheld at a content epoch, and weren't yet when the log had an earlier head. It is nil for head 0.
-func (v *View) damagedSince(head, content uint64) []byte {
-	if head == 0 || v.meta.LastLoss <= head {
-		return nil
+// damagedSince returns the repositories that are withheld at the snapshot, and weren't yet when the log had an earlier head.
+// They ranked the files of a cursor that began then, so it ends if shards may no longer have them as they were. It is nil for head 0.
+func (s *scope) damagedSince(head uint64) ([]byte, error) {
+	if head == 0 || s.meta.LastLoss <= head {
+		return nil, nil
 	}
 	since := roaring.New()
-	for repo := range roaring.Values(v.damage.at(content).repos) {
-		if v.damageRow(repo).GetMarkedEpoch() > head {
+	for repo := range roaring.Values(s.damage.at(s.content).repos) {
+		if s.ranks(repo) && s.damageRow(repo).GetMarkedEpoch() > head {
 			since.Add(repo)
 		}
 	}
-	for _, h := range v.damage.healedAfter(content) {
-		if h.epoch < v.damageRow(h.repo).GetMarkedEpoch() { // It was damaged before too.
+	for _, h := range s.damage.healedAfter(s.content) {
+		if h.epoch < s.damageRow(h.repo).GetMarkedEpoch() { // It was damaged before too.
 			since.Remove(h.repo)
 		}
 	}
-	return wire.EncodeBitmap(since)
+	for repo := range roaring.Values(since) {
+		if !s.isIntactAt(s.damageRow(repo), s.content) {
+			return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "a repository has lost data since the first page, which changes the order of results")
+		}
+	}
+	return wire.EncodeBitmap(since), nil
+}
+
+// ranks reports whether a repository's files count for the order of the search's results.
+func (s *scope) ranks(repo uint32) bool {
+	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && (!s.hasNames || s.namesAllow(repo))
+}
+
+// isIntactAt reports whether shards have a damaged repository's locations as they were at a snapshot, since all that it lost was published later.
+func (v *View) isIntactAt(row *wire.Damage, snapshot uint64) bool {
+	first := &wire.PushRow{}
+	if !awaitsFullPush(row) || !v.get(pushKey(row.FirstLost), first) {
+		return false
+	}
+	return first.PublishedEpoch == 0 || first.PublishedEpoch > snapshot
+}
+
+func awaitsFullPush(row *wire.Damage) bool {
+	return row != nil && row.HealingPush == 0 && row.HealedEpoch == 0
 }
 
 // damagedName saves each search from reading the same api.MaxDamaged rows.
@@ -198,26 +224,31 @@ func (v *View) damageRow(repo uint32) *wire.Damage {
 
 // needsFullPush reports whether a repository is damaged, and no accepted push will heal it.
 func (v *View) needsFullPush(repo uint32) bool {
-	return v.damage.current.Contains(repo) && v.damageRow(repo).GetHealingPush() == 0
+	return v.damage.current.Contains(repo) && awaitsFullPush(v.damageRow(repo))
 }
 
-// GivenUp reports whether shards may go on without a push.
+// GivenUp reports whether shards may go on without a push. Until a full push makes it needless, the log must first have kept its bundles.
 func (v *View) GivenUp(push *wire.LostPush) bool {
-	return push.Seq <= v.damageRow(push.Repo).GetThroughPush()
+	row := v.damageRow(push.Repo)
+	if push.Seq > row.GetThroughPush() {
+		return false
+	}
+	return !awaitsFullPush(row) || push.Seq >= row.FirstLost && len(v.unkept(push)) == 0
 }
 
 // losePushes records the leader's finding that some pushes can't be read.
 func (t *txn) losePushes() {
-	var repos []uint32
-	for _, push := range t.batch.LostPushes {
-		if !t.GivenUp(push) {
-			repos = append(repos, push.Repo)
-		}
+	lost := slices.DeleteFunc(slices.Clone(t.batch.LostPushes), t.GivenUp)
+	firstLost := map[uint32]uint64{}
+	for _, push := range lost {
+		t.keepLost(push)
+		firstLost[push.Repo] = min(push.Seq, cmp.Or(firstLost[push.Repo], push.Seq))
 	}
-	t.markDamaged(repos)
+	t.markDamaged(slices.Collect(maps.Keys(firstLost)), firstLost)
 }
 
-func (t *txn) markDamaged(repos []uint32) {
+// markDamaged takes the first push that each repository has lost. One that has none there may have lost any.
+func (t *txn) markDamaged(repos []uint32, firstLost map[uint32]uint64) {
 	if len(repos) == 0 {
 		return
 	}
@@ -227,9 +258,9 @@ func (t *txn) markDamaged(repos []uint32) {
 	for _, repo := range slices.Compact(slices.Sorted(slices.Values(repos))) {
 		row := &wire.Damage{ThroughPush: t.meta.LastPush}
 		if earlier := t.damageRow(repo); earlier != nil && earlier.HealedEpoch == 0 {
-			row.MarkedEpoch = earlier.MarkedEpoch
+			row.MarkedEpoch, row.FirstLost = earlier.MarkedEpoch, min(earlier.FirstLost, firstLost[repo])
 		} else if t.since(4) {
-			row.MarkedEpoch = t.meta.Epoch
+			row.MarkedEpoch, row.FirstLost = t.meta.Epoch, firstLost[repo]
 		}
 		t.put(damageKey(repo), row)
 		// A replica that replays the log must still get past the pushes of a deleted repository.
@@ -245,7 +276,7 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 		return errNotLost(c.Shard)
 	}
 	if len(c.Repos) > 0 {
-		t.markDamaged(c.Repos)
+		t.markDamaged(c.Repos, nil)
 		return nil
 	}
 	var repos []uint32
@@ -260,26 +291,32 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 			break
 		}
 	}
-	t.markDamaged(repos)
+	t.markDamaged(repos, nil)
 	return nil
 }
 
 // ShardsOf returns a superset of the shards that hold a repository's files.
 func ShardsOf(repo *wire.Repo) *roaring.Bitmap { return decodeShards(repo.GetShards()) }
 
-// acceptWhileDamaged notes a push that will heal its repository. Any other changes only
-// the tree: it may depend on what was lost, and the healing push would undo it anyway.
+// acceptWhileDamaged notes a push that will heal its repository. Any other may depend on what was lost. Shards
+// take what they can of it, so that its content is there for a refill.
 func (t *txn) acceptWhileDamaged(push *wire.Push, replaces bool) {
 	if !t.needsFullPush(push.Repo) {
 		return
 	}
-	if !replaces {
+	switch {
+	case replaces:
+		row := t.damageRow(push.Repo)
+		row.HealingPush = push.Seq
+		if t.since(4) {
+			row.ThroughPush = push.Seq - 1
+		}
+		t.put(damageKey(push.Repo), row)
+	case t.since(4):
+		push.ToDamaged = true
+	default:
 		push.Bundles, push.Shards, push.Bytes = nil, nil, 0
-		return
 	}
-	row := t.damageRow(push.Repo)
-	row.HealingPush = push.Seq
-	t.put(damageKey(push.Repo), row)
 }
 
 // clearFor has shards drop a repository's locations for a push that replaces them. They drop
@@ -307,6 +344,7 @@ func (t *txn) endDamage(repo uint32) {
 	row.HealedEpoch = t.meta.Epoch
 	t.put(damageKey(repo), row)
 	t.later(tableAtFloor, choreForgetDamage, damageKey(repo))
+	t.releaseKept(repo)
 	t.damage.current = t.damage.current.Clone()
 	t.damage.current.Remove(repo)
 	t.damage.healed = append(t.damage.healed, healing{repo, t.meta.Epoch})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	require.Empty(t, h.begin("stranger", "word", 0).Damaged)
 
 	change := h.push("o/r", "c3", 0)
-	require.Empty(t, h.lastUpdate().Accepted[0].Shards, "a change may depend on what was lost")
+	require.True(t, h.lastUpdate().Accepted[0].ToDamaged, "a change may depend on what was lost")
 	healing := h.replace("c3")
 	h.write(&wire.Batch{Publish: []uint64{change, healing}})
 	require.Equal(t, []uint64{change}, h.lastUpdate().Published, "shards can drop only what earlier entries published")
@@ -78,6 +79,70 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	require.False(t, damaged(0), "a replica that replays the log reports the same loss again")
 	h.lose(healing)
 	require.True(t, damaged(0))
+}
+
+// pushBundle accepts a push of o/r on shard 0, and returns what a replica that can't read it reports.
+func (h *history) pushBundle(commit *wire.Commit) *wire.LostPush {
+	before, bundle := h.repo("o/r"), h.newObject("bundle")
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+		Name: "o/r", Repo: before.Id, PushNumber: before.Acknowledged.GetNumber(), Commit: commit, Replaces: commit.RefillOf != 0,
+		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
+	}}})
+	return &wire.LostPush{Seq: h.Meta().LastPush, Repo: before.Id, Bundles: []string{bundle}}
+}
+
+func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	first, second := h.pushBundle(&wire.Commit{Id: "c1"}), h.pushBundle(&wire.Commit{Id: "c2"})
+	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}, LostPushes: []*wire.LostPush{first}})
+	h.view(func(v *View) {
+		require.True(t, v.GivenUp(first))
+		require.False(t, v.GivenUp(second))
+	})
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{second}})
+	h.view(func(v *View) {
+		require.True(t, v.GivenUp(second))
+		require.Len(t, v.keptBundles(1), 2)
+		require.EqualValues(t, 7, v.keptBundles(1)[0].Salt)
+	})
+
+	h.publish(h.pushBundle(&wire.Commit{Id: "c2", RefillOf: 2}).Seq)
+	refilled := h.Meta().Epoch
+	h.forgetThePast()
+	h.view(func(v *View) {
+		require.Empty(t, v.keptBundles(1))
+		require.False(t, v.isKeptForRefill(first.Bundles[0]))
+		require.True(t, v.GivenUp(second), "a replica may replay the log")
+		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetRefilled())
+	})
+}
+
+func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:u"))
+	before := h.pushBundle(&wire.Commit{Id: "c1"})
+	h.publish(before.Seq)
+	first := h.begin("u", "word", 0)
+	nextPage := func(user, text string) (err error) {
+		parsed, err := query.Parse(text)
+		require.NoError(t, err)
+		h.view(func(v *View) {
+			req := &wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: first.View.ContentEpoch, RankedAt: first.Head}
+			_, err = v.Begin(req, parsed, dawn)
+		})
+		return err
+	}
+	after := h.pushBundle(&wire.Commit{Id: "c2"})
+	h.publish(after.Seq)
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{after}})
+	require.NoError(t, nextPage("u", "word"))
+
+	h.view(func(v *View) { require.False(t, v.GivenUp(&wire.LostPush{Seq: before.Seq, Repo: before.Repo})) })
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{before}})
+	require.True(t, api.HasCode(nextPage("u", "word"), api.CodeSnapshotExpired))
+	require.NoError(t, nextPage("u", "word -repo:o/r"))
+	require.NoError(t, nextPage("stranger", "word"))
 }
 
 func TestARefillIsNoRivalToAClientsPush(t *testing.T) {

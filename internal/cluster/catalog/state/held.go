@@ -49,9 +49,12 @@ func (v *View) RunsIn(object string) map[uint32][]*wire.Run {
 
 // BundleSalt returns the salt of a bundle, and whether the bundle is held.
 func (v *View) BundleSalt(bundle string) (salt frame.Salt, held bool) {
-	hold := &wire.Hold{}
-	held = v.get(holdsOn(bundle), hold)
-	return frame.Salt(hold.Salt), held
+	for _, value := range v.under(holdsOn(bundle)) {
+		hold := &wire.Hold{}
+		v.decode(value, hold)
+		return frame.Salt(hold.Salt), true
+	}
+	return 0, false
 }
 
 // Awaits reports whether a push that is still to be published is in a bundle.
@@ -74,6 +77,11 @@ func (v *View) NeedlessSlices(bad map[string][]uint32) (needless []string) {
 	}
 	// A bundle that gets no verdict is needed: the pushes of format 1 have no such rows.
 	needed := map[string]bool{}
+	for bundle := range bad {
+		if v.isKeptForRefill(bundle) {
+			needed[bundle] = false
+		}
+	}
 	consider := func(epoch uint64, row []byte) {
 		push := &wire.Push{}
 		v.decode(row, push)

@@ -190,7 +190,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	t.putRepo(repo)
 
 	t.meta.LastPush++
-	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
+	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}
 	t.acceptWhileDamaged(push, c.Replaces)
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = t.since(3), t.meta.AgeUs
@@ -303,6 +303,9 @@ func (t *txn) publish(seq uint64) {
 	t.settle(push)
 	t.keepForLag(push)
 	t.update.Published = append(t.update.Published, seq)
+	if push.Commit.RefillOf != 0 {
+		t.renewAfterRefill(push)
+	}
 }
 
 func (t *txn) dropPending(repo *wire.Repo) {

@@ -37,6 +37,9 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	}
 	resp.Repo = repo
 	resp.Damaged, resp.NeedsFullPush = v.Damaged(repo.Id, epoch), v.needsFullPush(repo.Id)
+	if resp.NeedsFullPush && who.admin {
+		resp.KeptBundles = v.keptBundles(repo.Id)
+	}
 	resp.LagSeconds = s.setWatermarks([]*wire.Repo{repo}, at)[repo.Id]
 	return resp, nil
 }

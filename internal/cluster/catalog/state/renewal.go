@@ -75,6 +75,13 @@ func (t *txn) loseShards() {
 	}
 }
 
+// renewAfterRefill asks for checkpoints past a refill, which may have named content that only a replica's disk has.
+func (t *txn) renewAfterRefill(push *Pending) {
+	for _, shard := range push.Shards {
+		t.changeRenewal(&shard, func(row *wire.Renewal) { row.Through, row.Refilled = t.meta.Epoch, t.meta.Epoch })
+	}
+}
+
 // changeRenewal edits a row, and keeps only as much of it as still bears on the kept checkpoints.
 func (t *txn) changeRenewal(shard *uint32, change func(*wire.Renewal)) {
 	row, kept := &wire.Renewal{}, t.Checkpoints(shard)
@@ -82,7 +89,7 @@ func (t *txn) changeRenewal(shard *uint32, change func(*wire.Renewal)) {
 	change(row)
 	row.BadFiles = slices.DeleteFunc(row.BadFiles, func(id string) bool { return !wire.ListsFile(kept, id) })
 	if len(kept) > 0 && kept[len(kept)-1].Epoch > row.Through {
-		row.Through = 0
+		row.Through, row.Refilled = 0, 0
 	}
 	if len(row.BadFiles) == 0 && row.Through == 0 && !row.Lost {
 		if existed {

@@ -51,6 +51,7 @@ const (
 	tableCheckpoint = 'C'
 	tableRenewal    = 'R'
 	tableDamage     = 'D'
+	tableKept       = 'A'
 	tableNode       = 'N'
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'

@@ -1,0 +1,13 @@
+# Content that healed a repository was in no store
+
+**How it showed.** Found by a tester of operations. A repository was healed from folders that had been set aside. A new repository then named one of its files by id, and a backup passed.
+Restored, that backup had lost both. So had the cluster if its shards' disks were wiped in the next five minutes.
+
+**Cause.** [A refill](bug-a-returning-replica-healed-nothing.md) names content by its id, and a replica took it from its old folder. Only a twin that lacked it would have asked for a checkpoint.
+
+**Fix.** The entry that publishes a refill asks its shards for new checkpoints, until both that are kept are past it. Meanwhile their replicas offer no content to pushes, and a backup won't end on such a state.
+It does so for every refill, since content on a replica that has come back may be in no store either.
+
+**Test.** `TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository`. Nothing but the tester's script tries a push and a backup in those seconds.
+
+**Cost.** Two checkpoints of each shard that a refill touches. Until they are done, pushes upload more, and a backup may have to be run again.
