@@ -90,5 +90,6 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found |
+| [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |
