@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type staging struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	abandoned atomic.Bool
+	// failing says that the last attempt at one of its bundles failed.
+	failing atomic.Bool
 	// lostAt is an epoch by which the log had given it up, or zero.
 	lostAt atomic.Uint64
 	// unread says that some slice of it was passed over for that reason.
@@ -110,7 +113,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	}
 	defer r.forget(unread)
 	failures := 0
-	staged := r.retry(ctx, "stage", func() error {
+	attempt := func() error {
 		if len(unread.unsettled()) == 0 {
 			for _, s := range shares {
 				s.unread.Store(true)
@@ -132,6 +135,13 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return err
 		}
 		return r.stageSlice(slice, shares, lane == r.feed.smallLane)
+	}
+	staged := r.retry(ctx, "stage", func() error {
+		err := attempt()
+		for _, s := range shares {
+			s.failing.Store(err != nil)
+		}
+		return err
 	})
 	for _, s := range shares {
 		if s.abandoned.Load() {
@@ -161,6 +171,17 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	return nil
 }
 
+// underWay returns the unstaged pushes that aren't failing, in order. The caller holds mu.
+func (r *replica) underWay() (seqs []uint64) {
+	for seq, s := range r.unstaged {
+		if !s.failing.Load() {
+			seqs = append(seqs, seq)
+		}
+	}
+	slices.Sort(seqs)
+	return seqs
+}
+
 func (r *replica) finish(s *staging) {
 	r.mu.Lock()
 	delete(r.unstaged, s.push.Seq)
@@ -171,8 +192,8 @@ func (r *replica) finish(s *staging) {
 }
 
 // keepSlices holds what a tick brought. One that is pushed out before it is staged is asked for again.
-func (n *Node) keepSlices(slices []*wire.StoredSlice) {
-	for _, slice := range slices {
+func (n *Node) keepSlices(stored []*wire.StoredSlice) {
+	for _, slice := range stored {
 		n.delivered.Add(wire.SliceKey{Object: slice.Object, Shard: slice.Shard}, slice.Data, len(slice.Data))
 	}
 }

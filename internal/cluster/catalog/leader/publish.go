@@ -11,6 +11,10 @@ const (
 	// twinGrace is how long a push or an epoch that one replica has reached waits
 	// for the other, which would otherwise stop serving until it caught up.
 	twinGrace = 500 * time.Millisecond
+	// A twin that is still at work on a push gets longer: until the push has waited slowTwinGrace more, and
+	// slowTwinFactor times what the first replica took. One that is slower yet is given up, or it would set the pace of all pushes.
+	slowTwinGrace  = 30 * time.Second
+	slowTwinFactor = 8
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
 )
@@ -24,8 +28,8 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 	ready := map[uint64]time.Time{}
 	for _, queue := range pending {
 		for _, push := range queue {
-			some, all := s.staged(push)
-			if !some {
+			progress := s.progress(push)
+			if progress == unstaged {
 				break
 			}
 			first, seen := s.ready[push.Push.Seq]
@@ -33,8 +37,7 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 				first = s.now
 			}
 			ready[push.Push.Seq] = first
-			// Twins that each took minutes over a large push won't finish within half a second of each other.
-			if !all && s.now.Sub(first) < twinGrace+first.Sub(push.Since)/2 {
+			if s.now.Sub(first) < progress.grace(first.Sub(push.Since)) {
 				break
 			}
 			seqs = append(seqs, push.Push.Seq)
@@ -45,24 +48,51 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 	return seqs
 }
 
-// staged reports whether some, and whether all, of the in-sync replicas of each
-// shard have staged a push. A shard that has none is missing anyway, and holds nothing back.
-func (s *survey) staged(push *state.Pending) (some, all bool) {
-	all = true
+// staging is how far the in-sync replicas have got with a push. A lower one holds it back for longer.
+type staging int
+
+const (
+	unstaged     staging = iota // by every replica of some shard
+	twinUnderWay                // a twin is at work on it
+	twinHindered                // a twin hasn't heard of it, or fails to stage it
+	staged
+)
+
+// grace returns how long a push waits for twins, given what it took the first replica of each shard.
+func (progress staging) grace(took time.Duration) time.Duration {
+	switch progress {
+	case twinUnderWay:
+		return max(slowTwinGrace, slowTwinFactor*took)
+	case twinHindered:
+		return twinGrace + took/2
+	}
+	return 0
+}
+
+// progress returns the least that any of a push's shards has made. One with no
+// replica in sync is missing anyway, and holds nothing back.
+func (s *survey) progress(push *state.Pending) staging {
+	least := staged
 	for _, shard := range push.Shards {
 		replicas := s.synced[shard].reports
 		done := 0
 		for _, replica := range replicas {
-			if _, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq); !waiting && replica.GetReceived() >= push.AcceptedEpoch {
+			_, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq)
+			_, underWay := slices.BinarySearch(replica.GetUnderWay(), push.Push.Seq)
+			switch {
+			case underWay:
+				least = min(least, twinUnderWay)
+			case waiting || replica.GetReceived() < push.AcceptedEpoch:
+				least = min(least, twinHindered)
+			default:
 				done++
 			}
 		}
 		if done == 0 && len(replicas) > 0 {
-			return false, false
+			return unstaged
 		}
-		all = all && done == len(replicas)
 	}
-	return true, all
+	return least
 }
 
 // visible returns the newest epoch at which searches won't have to wait for the log.

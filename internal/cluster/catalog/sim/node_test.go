@@ -19,6 +19,8 @@ type node struct {
 	// A paused node does nothing. One that is stuck does all but stage the pushes in stuck.
 	paused bool
 	stuck  func(*wire.Push) bool
+	// onlySlow says that it is at work on those pushes, and not failing.
+	onlySlow bool
 }
 
 type location struct {
@@ -82,6 +84,9 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	for _, seq := range slices.Sorted(maps.Keys(known)) {
 		if _, done := r.staged[seq]; !done && n.stuck != nil && n.stuck(known[seq]) {
 			report.Unstaged = append(report.Unstaged, seq)
+			if n.onlySlow {
+				report.UnderWay = append(report.UnderWay, seq)
+			}
 		} else if !done {
 			r.staged[seq] = slices.DeleteFunc(slices.Clone(n.get(known[seq].Bundles[0].Object).([]op)), func(o op) bool { return shardOf(o.blob) != shard })
 		}

@@ -108,6 +108,34 @@ func TestSlowTwinHoldsNothingBack(t *testing.T) {
 	require.Equal(t, []any{commit, 0}, []any{commits["o/a"].GetId(), missing})
 }
 
+func TestAPushWaitsForATwinAtWorkSoThatEitherMayBeLost(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	old := w.push("o/mono", files{"x": 0})
+	w.settle(4)
+	slow, quick := w.nodes[0], w.nodes[1]
+	slow.stuck, slow.onlySlow = func(p *wire.Push) bool { return p.Seq == 2 }, true
+	large, other := w.push("o/mono", files{"x": 1, "y": 2}), w.push("o/other", files{"x": 1})
+	w.settle(40)
+	require.Equal(t, []any{old, other}, []any{w.indexed("o/mono"), w.indexed("o/other")})
+
+	quick.paused = true
+	w.settle(100)
+	commits, missing := w.search(0)
+	require.Equal(t, []any{old, 0}, []any{commits["o/mono"].Id, missing})
+
+	slow.stuck = nil
+	w.settle(4)
+	require.Equal(t, large, w.indexed("o/mono"))
+}
+
+func TestATwinThatNeverFinishesAPushIsGivenUp(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.nodes[0].stuck, w.nodes[0].onlySlow = func(*wire.Push) bool { return true }, true
+	commit := w.push("o/a", files{"x": 0})
+	w.settle(80)
+	require.Equal(t, commit, w.indexed("o/a"))
+}
+
 func TestShardWithNoLiveReplicaHoldsNothingBack(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	w.nodes[0].paused = true
