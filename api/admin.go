@@ -155,7 +155,7 @@ const MaxMismatches = 1000
 
 // VerifyRequest is the optional body of POST /api/v1/verify.
 type VerifyRequest struct {
-	// InParts ends the answer after a few seconds, with a cursor. Each part has its own snapshot.
+	// InParts ends the answer after a few seconds, with a cursor. All parts have the first one's snapshot, if each is asked for at once.
 	InParts bool   `json:"in_parts,omitzero"`
 	Cursor  string `json:"cursor,omitempty"`
 }

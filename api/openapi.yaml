@@ -899,7 +899,7 @@ components:
     VerifyRequest:
       type: object
       properties:
-        in_parts: {type: boolean, description: "End the answer after a few seconds, with a cursor. Each part has its own snapshot."}
+        in_parts: {type: boolean, description: "End the answer after a few seconds, with a cursor. All parts have the first one's snapshot. A cursor that waits for over 7 seconds may get 410."}
         cursor: {type: string}
     VerifyReport:
       type: object

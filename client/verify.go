@@ -13,7 +13,6 @@ func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
 }
 
 // VerifyInParts is Verify for a large cluster. It calls progress every few seconds with the totals so far.
-// Each part has its own snapshot, and the report names the last.
 func (c *Client) VerifyInParts(ctx context.Context, progress func(*api.VerifyReport)) (*api.VerifyReport, error) {
 	all := new(api.VerifyReport)
 	for req := (api.VerifyRequest{InParts: true}); ; {

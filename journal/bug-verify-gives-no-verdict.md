@@ -6,8 +6,10 @@
 
 **Cause.** It had no cursor and no retry.
 
-**Fix.** The command asks for parts of 5 s, and prints its progress. Each repository is compared with itself alone, so each part takes its own snapshot, and none holds the horizons back for long. A tree that can't be read is tried again for 10 minutes.
+**Fix.** The command asks for parts of 5 s, and prints its progress. The cursor names the first part's snapshot, and each part pins it anew. A tree that can't be read is tried again for 10 minutes.
 
-**Tests.** `TestPartsCoverEachRepositoryOnce` and `TestARunOutlastsAnOutageOfTheStoreButNotItsLoss`.
+At first each part took its own snapshot, so that none held the horizons back for long. That narrowed the promise of one snapshot for all, and the report named one that most repositories weren't compared at. A check of the promises found it.
 
-**Cost.** None. It is no faster: about 190 repositories a second, at 40 ms a read.
+**Tests.** `TestPartsCoverEachRepositoryOnceAtOneSnapshot` and `TestARunOutlastsAnOutageOfTheStoreButNotItsLoss`.
+
+**Cost.** As in 688d9fc, nothing newer than its snapshot is deleted while it runs. It is no faster: about 190 repositories a second, at 40 ms a read.

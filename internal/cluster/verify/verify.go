@@ -4,13 +4,13 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -75,34 +75,60 @@ type run struct {
 // out on both sides, and the shard is counted as missing. A repository that is damaged
 // or has a bad tree is reported and not compared, and the repair of such a tree is begun.
 func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store, req api.VerifyRequest) (*api.VerifyReport, error) {
-	cursor, err := strconv.ParseUint(cmp.Or(req.Cursor, "0"), 10, 32)
-	if err != nil {
-		return nil, api.Errorf(api.CodeInvalidRequest, "Leave it out for the first part.", "the cursor is not that of an earlier part")
-	}
-	ctx, cancel := context.WithCancel(ctx) // Ends the pin.
-	defer cancel()
-	begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	from, err := parseCursor(req.Cursor)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{catalog: catalog, shards: shards, trees: trees.Uncached(), at: begun.Point()}
+	ctx, cancel := context.WithCancel(ctx) // The pin lasts some seconds longer, until the next part renews it.
+	defer cancel()
+	begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, Snapshot: from.epoch})
+	if err == nil && from.snapshot != "" {
+		err = searcher.CheckSnapshot(from.snapshot, begun.Snapshot())
+	}
+	if api.HasCode(err, api.CodeSnapshotExpired) {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Verify again, and ask for each part as soon as the last has come.", "the snapshot of the first part is no longer kept")
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &run{catalog: catalog, shards: shards, trees: trees.Uncached(), at: begun.Snapshot()}
 	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.at.Epoch, Objects: r.at.Epoch}); err != nil {
 		return nil, err
 	}
-	after, began := uint32(cursor), time.Now()
+	after, began := from.after, time.Now()
 	for after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < api.MaxMismatches {
 		after, err = r.page(ctx, after)
 		if err != nil {
 			return nil, err
 		}
 		if req.InParts && after < math.MaxUint32 && time.Since(began) >= partTime {
-			r.report.Cursor = strconv.FormatUint(uint64(after), 10)
+			r.report.Cursor = fmt.Sprintf("%d.%s", after, searcher.FormatSnapshot(r.at))
 			break
 		}
 	}
 	r.report.Snapshot = searcher.FormatSnapshot(r.at)
 	r.report.Shards = api.Shards{Total: int(r.at.Cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
 	return &r.report, nil
+}
+
+// cursor is where a part begins. Its text is "AFTER.SNAPSHOT". The zero cursor is the first part's.
+type cursor struct {
+	after    uint32
+	snapshot string
+	epoch    uint64
+}
+
+func parseCursor(text string) (cursor, error) {
+	if text == "" {
+		return cursor{}, nil
+	}
+	id, snapshot, _ := strings.Cut(text, ".")
+	after, badID := strconv.ParseUint(id, 10, 32)
+	epoch, badSnapshot := searcher.ParseSnapshot(snapshot)
+	if badID != nil || badSnapshot != nil {
+		return cursor{}, api.Errorf(api.CodeInvalidRequest, "Leave it out for the first part.", "the cursor is not that of an earlier part")
+	}
+	return cursor{uint32(after), snapshot, epoch}, nil
 }
 
 // page compares the ids that follow after, whether a repository has them or not, and returns the last.

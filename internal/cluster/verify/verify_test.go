@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type cluster struct {
 	answering []uint32
 	pinned    uint64
 	repairs   []uint32
+	// entriesSince is how far the log has moved on from testEpoch.
+	entriesSince uint64
 }
 
 type location struct {
@@ -59,8 +62,10 @@ func newCluster(t *testing.T) *cluster {
 	return c
 }
 
-func (c *cluster) Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error) {
-	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, View: &wire.View{ContentEpoch: testEpoch, AccessEpoch: testEpoch}}, nil
+func (c *cluster) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	visible := testEpoch + c.entriesSince
+	view := &wire.View{ContentEpoch: cmp.Or(req.Snapshot, visible), AccessEpoch: visible}
+	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, View: view}, nil
 }
 
 func (c *cluster) HoldPin(_ context.Context, pin *wire.PinRequest) error {
@@ -167,7 +172,7 @@ func TestARunOutlastsAnOutageOfTheStoreButNotItsLoss(t *testing.T) {
 	})
 }
 
-func TestPartsCoverEachRepositoryOnce(t *testing.T) {
+func TestPartsCoverEachRepositoryOnceAtOneSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.objects.delay = 100 * time.Millisecond
@@ -176,8 +181,20 @@ func TestPartsCoverEachRepositoryOnce(t *testing.T) {
 			part, err := Run(t.Context(), c, c, c.trees, req)
 			require.NoError(t, err)
 			require.Empty(t, part.Mismatches)
+			require.Equal(t, "c-7-0000000000000000", part.Snapshot)
+			c.entriesSince++
 			sizes, req.Cursor = append(sizes, part.Repos), part.Cursor
 		}
 		require.Equal(t, []int64{pageRepos, pageRepos, 1}, sizes)
 	})
+}
+
+func TestACursorOfNoPartIsRefused(t *testing.T) {
+	c := newCluster(t)
+	for cursor, code := range map[string]string{
+		"1000": api.CodeInvalidRequest, "x.c-7-0000000000000000": api.CodeInvalidRequest, "1000.c-7-00000000000000ff": api.CodeSnapshotExpired,
+	} {
+		_, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{InParts: true, Cursor: cursor})
+		require.True(t, api.HasCode(err, code), "%s: %v", cursor, err)
+	}
 }
