@@ -81,7 +81,8 @@ func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
 		}
 		entries := make([]Entry, len(response.Kvs))
 		for i, kv := range response.Kvs {
-			if entries[i], err = decodeEntry(kv); err != nil {
+			entries[i], err = decodeEntry(kv)
+			if err != nil {
 				return nil, err
 			}
 		}
