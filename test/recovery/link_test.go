@@ -14,12 +14,10 @@ import (
 	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAUsedLinkStaysUsedAfterARecoveryWithALoss(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "within its hour, a used link of spur up signs in again after a recovery with a loss")
 	c := harness.Up(t, append(small, "--snapshot-age", "2s")...)
 	link := api.Token{Token: gateway.LinkCode(c.AdminToken, time.Now())}
 	signIn := func() error {

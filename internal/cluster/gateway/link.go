@@ -39,7 +39,9 @@ func (s *Server) identifyLink(c *call, code string) (*signInLink, error) {
 	expiry, _, _ := strings.Cut(strings.TrimPrefix(terms, linkPrefix), "-")
 	expiresMs, err := strconv.ParseInt(expiry, 10, 64)
 	tokenHash, sealed := s.cfg.Admin.sealer(seal, terms)
-	if err != nil || !sealed || c.began.UnixMilli() >= expiresMs {
+	// The row that says that a code is used can be lost in a recovery or a rollback, both of which restart `spur up` and its gateway.
+	madeInThisRun := expiresMs >= s.started.Add(linkLife).UnixMilli()
+	if err != nil || !sealed || !madeInThisRun || c.began.UnixMilli() >= expiresMs {
 		return nil, errLinkEnded()
 	}
 	sum := sha512.Sum384([]byte(terms))
@@ -53,7 +55,7 @@ func (s *Server) identifyLink(c *call, code string) (*signInLink, error) {
 
 func errLinkEnded() error {
 	return api.Errorf(api.CodeUnauthenticated, "Sign in with the admin token.",
-		"this link has been used or has expired, and the admin token is in the file admin-token of the data folder")
+		"this link has been used, has expired or is from before a restart, and the admin token is in the file admin-token of the data folder")
 }
 
 func (s *Server) checkUnused(c *call, link *signInLink) error {
