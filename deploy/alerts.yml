@@ -161,12 +161,12 @@ groups:
           description: If two members have none, searches and pushes fail. Its log says what it waits for.
       - alert: SpurEtcdFillsUp
         # The file never shrinks, so this counts the part in use.
-        expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.3
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.25
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The etcd member at {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
-          description: At the quota all writes stop. The catalog's log says why its checkpoints fail; see docs/operations.md.
+          description: At half of it pushes stop. The catalog's log says why its checkpoints fail; see docs/operations.md.
       - alert: SpurSearchesFail
         expr: sum(rate(spur_requests_total{route=~".*/search", outcome="unavailable"}[5m])) > 0.001 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
         for: 5m

@@ -10,6 +10,9 @@
 
 The first fix kept an eighth. A tester of it filled and trimmed quotas of 32 to 128 MiB again and again, and etcd's file then passed the quota by itself, once by 36 MiB. Smaller batches of compaction alone didn't end that.
 
-**Tests.** `TestANearlyFullEtcdTakesRemovalsAndEmptiesItself`.
+At first the half came out of `--etcd-quota-mib`, so pushes stopped at 4 GiB where the manual had promised 8. A check of the promises found that. `spur etcd` now gives etcd twice the flag, so the reserve lies above what was promised.
+With an etcd of one's own both can't hold: Spur doesn't set that quota, and a log that may fill all of it has no room for the checkpoint that would empty it. There the upgrade step is to double the quota.
 
-**Cost.** Ordinary writes stop at 4 GiB and not at 8. An etcd before 3.6 doesn't tell its quota, and fills as before.
+**Tests.** `TestANearlyFullEtcdTakesRemovalsAndEmptiesItself` and `TestTheReserveLiesAboveTheQuotaThatWasAskedFor`.
+
+**Cost.** A member may take 16 GiB of disk and not 8, and etcd advises at most 8. It gets there only after checkpoints have failed for hours. An etcd before 3.6 doesn't tell its quota, and fills as before.

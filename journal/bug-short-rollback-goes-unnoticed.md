@@ -4,8 +4,8 @@
 
 **Cause.** A shard process noted its place in the log only when it saved its access table, every 30 s.
 
-**Fix.** It overwrites one sector each second, with no sync, which hundreds of processes on one disk can afford.
+**Fix.** It overwrites one sector with no sync, at first each second and [now as entries arrive](bug-rollback-stays-hidden.md), which hundreds of processes on one disk can afford.
 
-**Test.** `TestWhatAProcessHasSeenIsOnItsDiskWithinASecond`.
+**Test.** `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 
-**Cost.** A small write each second. The last second before a crash stays hidden, and after a power cut what the kernel had yet to write.
+**Cost.** A small write for each tick of the log. After a power cut, what the kernel had yet to write stays hidden.

@@ -4,11 +4,10 @@
 
 **Cause.** A process trusted for 10 s that it had found the marker.
 
-**Fix.** It reads the marker again after each write of a push's objects, and after the upload of a checkpoint. A read before the write, or beside it, would leave the swap in between. A failure ends the old proof, so only what was already on its way reaches the wrong store.
-A store that is swapped and swapped back between a write and that read still goes unnoticed.
+**Fix.** At first it read the marker again after each write of a push's objects. Now [the leader finds those objects](bug-copy-of-the-store-takes-pushes.md), which also notices a store that is swapped and swapped back. A failure ends the old proof, so only what was already on its way reaches the wrong store.
 
 `/readyz` stays 200. The store may be the same for every gateway, and a load balancer would then stop the searches, which need none.
 
-**Test.** `TestNoPushIsAcknowledgedIntoAStoreThatWasSwapped` and `TestAnUploadIsConfirmedOnlyByAMarkerThatTheStoreStillHas`.
+**Test.** `TestNoPushIsAcknowledgedIntoAStoreThatWasSwapped`.
 
 **Cost.** A push waits for one more small read of the store. Pushes that share their objects share that too.

@@ -39,7 +39,7 @@ func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
 }
 
 func addEtcdFlags(flags *pflag.FlagSet, config *etcd.Config) {
-	flags.Uint32Var(&config.QuotaMiB, "etcd-quota-mib", etcd.DefaultQuotaMiB, "size of etcd's database, in `MiB`, at which writes stop")
+	flags.Uint32Var(&config.QuotaMiB, "etcd-quota-mib", etcd.DefaultQuotaMiB, "size of etcd's database, in `MiB`, at which pushes stop; removals may take as much again")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", etcd.DefaultElectionTimeout, "silence after which etcd's leader is replaced")
 }
 

@@ -2059,8 +2059,10 @@ type GetCheckpointsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Pushes that the replica can't read.
-	Unreadable    []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	WithHashes    bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
+	Unreadable []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	WithHashes bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
+	// As in Update.
+	Writer        uint64 `protobuf:"fixed64,141,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2116,6 +2118,13 @@ func (x *GetCheckpointsRequest) GetWithHashes() bool {
 	return false
 }
 
+func (x *GetCheckpointsRequest) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
 type GetCheckpointsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
@@ -2132,6 +2141,8 @@ type GetCheckpointsResponse struct {
 	HeadHash uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// If with_hashes: those of the entries from the snapshot horizon to head, oldest first.
 	Hashes []uint64 `protobuf:"fixed64,90,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The last epoch that the request's writer has in this log, or zero.
+	WriterEnd uint64 `protobuf:"varint,141,opt,name=writer_end,json=writerEnd,proto3" json:"writer_end,omitempty"`
 	// The Cluster.History of the log.
 	History       uint64       `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
@@ -2225,6 +2236,13 @@ func (x *GetCheckpointsResponse) GetHashes() []uint64 {
 	return nil
 }
 
+func (x *GetCheckpointsResponse) GetWriterEnd() uint64 {
+	if x != nil {
+		return x.WriterEnd
+	}
+	return 0
+}
+
 func (x *GetCheckpointsResponse) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -2239,6 +2257,50 @@ func (x *GetCheckpointsResponse) GetStoreMarker() *StoreMarker {
 	return nil
 }
 
+type ObjectName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectName) Reset() {
+	*x = ObjectName{}
+	mi := &file_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectName) ProtoMessage() {}
+
+func (x *ObjectName) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
+func (*ObjectName) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ObjectName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type GetAccessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2247,7 +2309,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2321,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2334,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -2294,7 +2356,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2368,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2381,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -2383,7 +2445,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2457,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2470,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -2443,7 +2505,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2517,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2530,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2495,7 +2557,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2569,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2582,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2541,7 +2603,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2615,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2628,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -2593,7 +2655,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2667,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2680,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -2643,7 +2705,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2717,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2730,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2730,7 +2792,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2804,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2817,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -2851,7 +2913,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2925,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2938,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -2926,7 +2988,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3000,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3013,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -2985,7 +3047,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3059,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3072,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -3054,7 +3116,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3128,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3141,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -3252,7 +3314,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3326,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3339,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -3319,7 +3381,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3393,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3406,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -3372,7 +3434,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3446,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3459,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -3434,7 +3496,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3508,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3521,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3505,7 +3567,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3579,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3592,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3740,14 +3802,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12#\n" +
 	"\rin_background\x18\x02 \x01(\bR\finBackground\"\x1e\n" +
 	"\bScrubber\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"~\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x97\x01\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\n" +
 	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
-	"withHashes\"\xd5\x02\n" +
+	"withHashes\x12\x17\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xf5\x02\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3756,9 +3819,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\bgiven_up\x18\x15 \x03(\x04R\agivenUp\x12\x1b\n" +
 	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
 	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x16\n" +
-	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x18\n" +
+	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x1e\n" +
+	"\n" +
+	"writer_end\x18\x8d\x01 \x01(\x04R\twriterEnd\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\x12\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\" \n" +
+	"\n" +
+	"ObjectName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
 	"\x10GetAccessRequest\"\xbe\x01\n" +
 	"\n" +
 	"AccessPage\x12\x14\n" +
@@ -3877,7 +3945,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xb7\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xe4\n" +
 	"\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
@@ -3905,7 +3973,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12,\n" +
 	"\n" +
-	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber\x12*\n" +
+	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber\x12+\n" +
+	"\n" +
+	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x12*\n" +
 	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12)\n" +
 	"\bRelayPin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12C\n" +
 	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse2B\n" +
@@ -3927,7 +3997,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3961,87 +4031,88 @@ var file_cluster_proto_goTypes = []any{
 	(*Scrubber)(nil),               // 29: spur.Scrubber
 	(*GetCheckpointsRequest)(nil),  // 30: spur.GetCheckpointsRequest
 	(*GetCheckpointsResponse)(nil), // 31: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 32: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 33: spur.AccessPage
-	(*PastWord)(nil),               // 34: spur.PastWord
-	(*FollowRequest)(nil),          // 35: spur.FollowRequest
-	(*Updates)(nil),                // 36: spur.Updates
-	(*Reports)(nil),                // 37: spur.Reports
-	(*Feeders)(nil),                // 38: spur.Feeders
-	(*NodeReport)(nil),             // 39: spur.NodeReport
-	(*ReplicaReport)(nil),          // 40: spur.ReplicaReport
-	(*Assignment)(nil),             // 41: spur.Assignment
-	(*SlicesRequest)(nil),          // 42: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 43: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 44: spur.ClusterStatus
-	(*PaceRequest)(nil),            // 45: spur.PaceRequest
-	(*PaceResponse)(nil),           // 46: spur.PaceResponse
-	(*CatalogHealth)(nil),          // 47: spur.CatalogHealth
-	(*EtcdMember)(nil),             // 48: spur.EtcdMember
-	(*NodeStatus)(nil),             // 49: spur.NodeStatus
-	nil,                            // 50: spur.ListReposResponse.LagSecondsEntry
-	nil,                            // 51: spur.ListReadableResponse.LagSecondsEntry
-	nil,                            // 52: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 53: spur.Cluster
-	(*View)(nil),                   // 54: spur.View
-	(*Repo)(nil),                   // 55: spur.Repo
-	(*BundleRef)(nil),              // 56: spur.BundleRef
-	(*StoreMarker)(nil),            // 57: spur.StoreMarker
-	(*SetTeam)(nil),                // 58: spur.SetTeam
-	(*AddToken)(nil),               // 59: spur.AddToken
-	(*Node)(nil),                   // 60: spur.Node
-	(*Placement)(nil),              // 61: spur.Placement
-	(*LostPush)(nil),               // 62: spur.LostPush
-	(*Checkpoint)(nil),             // 63: spur.Checkpoint
-	(*Renewal)(nil),                // 64: spur.Renewal
-	(*Update)(nil),                 // 65: spur.Update
-	(*Command)(nil),                // 66: spur.Command
-	(*Run)(nil),                    // 67: spur.Run
-	(*Result)(nil),                 // 68: spur.Result
-	(*Commit)(nil),                 // 69: spur.Commit
+	(*ObjectName)(nil),             // 32: spur.ObjectName
+	(*GetAccessRequest)(nil),       // 33: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 34: spur.AccessPage
+	(*PastWord)(nil),               // 35: spur.PastWord
+	(*FollowRequest)(nil),          // 36: spur.FollowRequest
+	(*Updates)(nil),                // 37: spur.Updates
+	(*Reports)(nil),                // 38: spur.Reports
+	(*Feeders)(nil),                // 39: spur.Feeders
+	(*NodeReport)(nil),             // 40: spur.NodeReport
+	(*ReplicaReport)(nil),          // 41: spur.ReplicaReport
+	(*Assignment)(nil),             // 42: spur.Assignment
+	(*SlicesRequest)(nil),          // 43: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 44: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 45: spur.ClusterStatus
+	(*PaceRequest)(nil),            // 46: spur.PaceRequest
+	(*PaceResponse)(nil),           // 47: spur.PaceResponse
+	(*CatalogHealth)(nil),          // 48: spur.CatalogHealth
+	(*EtcdMember)(nil),             // 49: spur.EtcdMember
+	(*NodeStatus)(nil),             // 50: spur.NodeStatus
+	nil,                            // 51: spur.ListReposResponse.LagSecondsEntry
+	nil,                            // 52: spur.ListReadableResponse.LagSecondsEntry
+	nil,                            // 53: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 54: spur.Cluster
+	(*View)(nil),                   // 55: spur.View
+	(*Repo)(nil),                   // 56: spur.Repo
+	(*BundleRef)(nil),              // 57: spur.BundleRef
+	(*StoreMarker)(nil),            // 58: spur.StoreMarker
+	(*SetTeam)(nil),                // 59: spur.SetTeam
+	(*AddToken)(nil),               // 60: spur.AddToken
+	(*Node)(nil),                   // 61: spur.Node
+	(*Placement)(nil),              // 62: spur.Placement
+	(*LostPush)(nil),               // 63: spur.LostPush
+	(*Checkpoint)(nil),             // 64: spur.Checkpoint
+	(*Renewal)(nil),                // 65: spur.Renewal
+	(*Update)(nil),                 // 66: spur.Update
+	(*Command)(nil),                // 67: spur.Command
+	(*Run)(nil),                    // 68: spur.Run
+	(*Result)(nil),                 // 69: spur.Result
+	(*Commit)(nil),                 // 70: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	53, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	54, // 2: spur.BeginResponse.view:type_name -> spur.View
+	54, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	55, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	53, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	55, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	56, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	57, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	55, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
-	50, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	54, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	56, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	57, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	58, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	56, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
+	51, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	2,  // 14: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	55, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	51, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	58, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	59, // 18: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	56, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	52, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	59, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	60, // 18: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	23, // 19: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	53, // 20: spur.Map.cluster:type_name -> spur.Cluster
-	60, // 21: spur.Map.nodes:type_name -> spur.Node
-	61, // 22: spur.Map.placements:type_name -> spur.Placement
-	62, // 23: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	63, // 24: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	64, // 25: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	57, // 26: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	34, // 27: spur.AccessPage.history:type_name -> spur.PastWord
-	65, // 28: spur.Updates.list:type_name -> spur.Update
-	39, // 29: spur.Reports.list:type_name -> spur.NodeReport
-	60, // 30: spur.NodeReport.node:type_name -> spur.Node
-	40, // 31: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	62, // 32: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	53, // 33: spur.Assignment.cluster:type_name -> spur.Cluster
-	56, // 34: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	52, // 35: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	53, // 36: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	54, // 20: spur.Map.cluster:type_name -> spur.Cluster
+	61, // 21: spur.Map.nodes:type_name -> spur.Node
+	62, // 22: spur.Map.placements:type_name -> spur.Placement
+	63, // 23: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	64, // 24: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	65, // 25: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	58, // 26: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	35, // 27: spur.AccessPage.history:type_name -> spur.PastWord
+	66, // 28: spur.Updates.list:type_name -> spur.Update
+	40, // 29: spur.Reports.list:type_name -> spur.NodeReport
+	61, // 30: spur.NodeReport.node:type_name -> spur.Node
+	41, // 31: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	63, // 32: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	54, // 33: spur.Assignment.cluster:type_name -> spur.Cluster
+	57, // 34: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	53, // 35: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	54, // 36: spur.ClusterStatus.cluster:type_name -> spur.Cluster
 	5,  // 37: spur.ClusterStatus.lag:type_name -> spur.Lag
-	49, // 38: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	48, // 39: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	60, // 40: spur.NodeStatus.node:type_name -> spur.Node
+	50, // 38: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	49, // 39: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	61, // 40: spur.NodeStatus.node:type_name -> spur.Node
 	3,  // 41: spur.Catalog.Begin:input_type -> spur.BeginRequest
 	8,  // 42: spur.Catalog.Describe:input_type -> spur.DescribeRequest
 	10, // 43: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
@@ -4053,51 +4124,53 @@ var file_cluster_proto_depIdxs = []int32{
 	22, // 49: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
 	26, // 50: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
 	30, // 51: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	32, // 52: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	35, // 53: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	33, // 52: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	36, // 53: spur.Catalog.Follow:input_type -> spur.FollowRequest
 	1,  // 54: spur.Catalog.Health:input_type -> spur.Empty
-	66, // 55: spur.Catalog.Submit:input_type -> spur.Command
+	67, // 55: spur.Catalog.Submit:input_type -> spur.Command
 	22, // 56: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
 	25, // 57: spur.Catalog.Pin:input_type -> spur.PinRequest
-	37, // 58: spur.Catalog.Report:input_type -> spur.Reports
+	38, // 58: spur.Catalog.Report:input_type -> spur.Reports
 	1,  // 59: spur.Catalog.Status:input_type -> spur.Empty
-	45, // 60: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	46, // 60: spur.Catalog.Pace:input_type -> spur.PaceRequest
 	28, // 61: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
 	29, // 62: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	66, // 63: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	25, // 64: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	22, // 65: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42, // 66: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	67, // 67: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 68: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 69: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 70: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 71: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 72: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 73: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 74: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 75: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 76: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	27, // 77: spur.Catalog.GetMap:output_type -> spur.Map
-	31, // 78: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	33, // 79: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	36, // 80: spur.Catalog.Follow:output_type -> spur.Updates
-	47, // 81: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	68, // 82: spur.Catalog.Submit:output_type -> spur.Result
-	24, // 83: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 84: spur.Catalog.Pin:output_type -> spur.Empty
-	38, // 85: spur.Catalog.Report:output_type -> spur.Feeders
-	44, // 86: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	46, // 87: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	69, // 88: spur.Catalog.RepairTree:output_type -> spur.Commit
-	29, // 89: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	68, // 90: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	1,  // 91: spur.Catalog.RelayPin:output_type -> spur.Empty
-	24, // 92: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43, // 93: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 94: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	68, // [68:95] is the sub-list for method output_type
-	41, // [41:68] is the sub-list for method input_type
+	32, // 63: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	67, // 64: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	25, // 65: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	22, // 66: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	43, // 67: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	68, // 68: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 69: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 70: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 71: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 72: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 73: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 74: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 75: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 76: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 77: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	27, // 78: spur.Catalog.GetMap:output_type -> spur.Map
+	31, // 79: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	34, // 80: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	37, // 81: spur.Catalog.Follow:output_type -> spur.Updates
+	48, // 82: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	69, // 83: spur.Catalog.Submit:output_type -> spur.Result
+	24, // 84: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 85: spur.Catalog.Pin:output_type -> spur.Empty
+	39, // 86: spur.Catalog.Report:output_type -> spur.Feeders
+	45, // 87: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	47, // 88: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	70, // 89: spur.Catalog.RepairTree:output_type -> spur.Commit
+	29, // 90: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	1,  // 91: spur.Catalog.FindObject:output_type -> spur.Empty
+	69, // 92: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	1,  // 93: spur.Catalog.RelayPin:output_type -> spur.Empty
+	24, // 94: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	44, // 95: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 96: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	69, // [69:97] is the sub-list for method output_type
+	41, // [41:69] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -4117,7 +4190,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -43,6 +43,7 @@ const (
 	Catalog_Pace_FullMethodName            = "/spur.Catalog/Pace"
 	Catalog_RepairTree_FullMethodName      = "/spur.Catalog/RepairTree"
 	Catalog_ClaimScrub_FullMethodName      = "/spur.Catalog/ClaimScrub"
+	Catalog_FindObject_FullMethodName      = "/spur.Catalog/FindObject"
 	Catalog_RelaySubmit_FullMethodName     = "/spur.Catalog/RelaySubmit"
 	Catalog_RelayPin_FullMethodName        = "/spur.Catalog/RelayPin"
 	Catalog_RelayShardsHave_FullMethodName = "/spur.Catalog/RelayShardsHave"
@@ -85,6 +86,8 @@ type CatalogClient interface {
 	RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
 	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
+	// FindObject fails unless the leader's store has an object.
+	FindObject(ctx context.Context, in *ObjectName, opts ...grpc.CallOption) (*Empty, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -337,6 +340,16 @@ func (c *catalogClient) ClaimScrub(ctx context.Context, in *Scrubber, opts ...gr
 	return out, nil
 }
 
+func (c *catalogClient) FindObject(ctx context.Context, in *ObjectName, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_FindObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Result)
@@ -404,6 +417,8 @@ type CatalogServer interface {
 	RepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
 	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
+	// FindObject fails unless the leader's store has an object.
+	FindObject(context.Context, *ObjectName) (*Empty, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(context.Context, *Command) (*Result, error)
 	RelayPin(context.Context, *PinRequest) (*Empty, error)
@@ -483,6 +498,9 @@ func (UnimplementedCatalogServer) RepairTree(context.Context, *RepairTreeRequest
 }
 func (UnimplementedCatalogServer) ClaimScrub(context.Context, *Scrubber) (*Scrubber, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimScrub not implemented")
+}
+func (UnimplementedCatalogServer) FindObject(context.Context, *ObjectName) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindObject not implemented")
 }
 func (UnimplementedCatalogServer) RelaySubmit(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelaySubmit not implemented")
@@ -896,6 +914,24 @@ func _Catalog_ClaimScrub_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_FindObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ObjectName)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).FindObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_FindObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).FindObject(ctx, req.(*ObjectName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_RelaySubmit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Command)
 	if err := dec(in); err != nil {
@@ -1036,6 +1072,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClaimScrub",
 			Handler:    _Catalog_ClaimScrub_Handler,
+		},
+		{
+			MethodName: "FindObject",
+			Handler:    _Catalog_FindObject_Handler,
 		},
 		{
 			MethodName: "RelaySubmit",

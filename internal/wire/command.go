@@ -8,5 +8,8 @@ func NewCommandID() []byte { return []byte(rand.Text()) }
 // CodeOtherStore refuses a command whose Store isn't the log's marker. No caller of the API sees it.
 const CodeOtherStore = "other_store"
 
+// CodeNotStored says that the leader's store lacks an object that the caller has just stored. No caller of the API sees it.
+const CodeNotStored = "not_stored"
+
 // LeaderSeparator follows the address in the name of a catalog, as in Batch.Leader.
 const LeaderSeparator = "#"

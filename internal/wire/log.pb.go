@@ -63,6 +63,8 @@ type Batch struct {
 	ExportPins []uint64 `protobuf:"varint,60,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
 	// No gateway has reached this leader for seconds. A catalog that they do reach takes over.
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// This leader can't copy the log to the store, or can't checkpoint. A catalog whose store works takes over.
+	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// If set, it takes the place of Meta.store_marker, before the commands.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -249,6 +251,13 @@ func (x *Batch) GetExportPins() []uint64 {
 func (x *Batch) GetDeaf() bool {
 	if x != nil {
 		return x.Deaf
+	}
+	return false
+}
+
+func (x *Batch) GetAiling() bool {
+	if x != nil {
+		return x.Ailing
 	}
 	return false
 }
@@ -2891,9 +2900,11 @@ func (x *CommitCheckpoint) GetMended() bool {
 
 // ReportLostEntry names an entry that a shard process was given, and that the log seems to lack.
 type ReportLostEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// As in Update.
+	Writer        uint64 `protobuf:"fixed64,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2938,6 +2949,13 @@ func (x *ReportLostEntry) GetEpoch() uint64 {
 func (x *ReportLostEntry) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
+	}
+	return 0
+}
+
+func (x *ReportLostEntry) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
 	}
 	return 0
 }
@@ -4179,6 +4197,8 @@ type Meta struct {
 	ExportPins []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
 	// As in the newest Batch.
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// As in the newest Batch.
+	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// The tokens that were added before this epoch have ended.
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
 	// If not zero: the log was rolled back, and once had another entry at this epoch. No catalog runs until a recovery.
@@ -4421,6 +4441,13 @@ func (x *Meta) GetDeaf() bool {
 	return false
 }
 
+func (x *Meta) GetAiling() bool {
+	if x != nil {
+		return x.Ailing
+	}
+	return false
+}
+
 func (x *Meta) GetTokensFrom() uint64 {
 	if x != nil {
 		return x.TokensFrom
@@ -4487,7 +4514,9 @@ type Update struct {
 	// If set, accepted and published have lost the pushes that touch none of these shards. Sorted.
 	// All other shards have later checkpoints, which their replicas must restore.
 	OnlyFor []uint32 `protobuf:"varint,26,rep,packed,name=only_for,json=onlyFor,proto3" json:"only_for,omitempty"`
-	// The Cluster.History of the log that it was read from. It isn't stored.
+	// The id of the leader that wrote the entry, or zero before format 4.
+	Writer uint64 `protobuf:"fixed64,141,opt,name=writer,proto3" json:"writer,omitempty"`
+	// The Cluster.History of the log that it was read from. The catalog doesn't store it.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4619,6 +4648,13 @@ func (x *Update) GetOnlyFor() []uint32 {
 		return x.OnlyFor
 	}
 	return nil
+}
+
+func (x *Update) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
 }
 
 func (x *Update) GetHistory() uint64 {
@@ -4931,7 +4967,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xb8\x06\n" +
+	"\tlog.proto\x12\x04spur\"\xd1\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -4965,7 +5001,8 @@ const file_log_proto_rawDesc = "" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
-	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x124\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
+	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
 	"\f_floor_limit\"K\n" +
 	"\vStoreMarker\x12\x0e\n" +
@@ -5203,10 +5240,11 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"from_older\x18F \x01(\bR\tfromOlder\x12\x16\n" +
 	"\x06mended\x18G \x01(\bR\x06mendedB\b\n" +
-	"\x06_shard\";\n" +
+	"\x06_shard\"S\n" +
 	"\x0fReportLostEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\")\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\x06R\x06writer\")\n" +
 	"\rForgetGarbage\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x87\x01\n" +
 	"\x10RenewCheckpoints\x12\x16\n" +
@@ -5307,7 +5345,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xf8\b\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\x91\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5341,7 +5379,8 @@ const file_log_proto_rawDesc = "" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
-	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x1f\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
+	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
 	"tokensFrom\x12\x1d\n" +
 	"\n" +
@@ -5349,7 +5388,7 @@ const file_log_proto_rawDesc = "" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xc4\x03\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xdd\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -5366,7 +5405,8 @@ const file_log_proto_rawDesc = "" +
 	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x18\n" +
 	"\acleared\x18\x18 \x03(\rR\acleared\x12\x14\n" +
 	"\x05renew\x18\x19 \x03(\rR\x05renew\x12\x19\n" +
-	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x18\n" +
+	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x17\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\"6\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +

@@ -3,9 +3,11 @@ package etcd_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -33,4 +35,21 @@ func TestAFullQuotaIsRaisedOneMemberAtATime(t *testing.T) {
 	}
 	c.write(5)
 	c.requireNothingLost()
+}
+
+func TestTheReserveLiesAboveTheQuotaThatWasAskedFor(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	for _, m := range c.members {
+		m.spawn("--etcd-quota-mib", "8")
+	}
+	c.await(c.members...)
+	harness.Eventually(t, "each member to leave ordinary writes 8 MiB", func(ctx context.Context) error {
+		for _, member := range c.log.Members(ctx) {
+			if member.Quota/log.QuotaFactor != 8<<20 {
+				return fmt.Errorf("%s has a quota of %d", member.Address, member.Quota)
+			}
+		}
+		return nil
+	})
 }

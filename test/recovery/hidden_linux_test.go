@@ -98,14 +98,12 @@ func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
 	})
 	t.Run("when a crash has cost the shard process its last note", func(t *testing.T) {
 		t.Parallel()
-		knownbug.Expect(t, "a rollback to just before a crash stays hidden")
 		r := rollBack(t)
 		require.NoError(t, os.WriteFile(r.notePath(), r.oldNote, 0o600))
 		r.requireStopsOnceTheShardIsBack()
 	})
 	t.Run("when the shard process is back late", func(t *testing.T) {
 		t.Parallel()
-		knownbug.Expect(t, "a rollback stays hidden if the shard processes are back later than --snapshot-age")
 		r := rollBack(t)
 		r.Await("the horizon to pass what was lost", func(ctx context.Context) error {
 			horizon, err := r.catalog.Metric(ctx, `spur_catalog_epoch{mark="snapshot_horizon"}`)

@@ -97,6 +97,7 @@ func (r *replica) keepArchive() {
 		err := r.catchUpArchive(r.ctx, archive.Open)
 		if err == nil {
 			archivedAt.Store(new(lastTry))
+			r.ailment.noteArchived(time.Now())
 			continue
 		}
 		if r.ctx.Err() != nil || errors.Is(err, errNotLeader) {
@@ -199,6 +200,9 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	}
 	own, err := r.compareWithStore(ctx)
 	if err != nil && !onlyStopsDeletes(err) {
+		return err
+	}
+	if err := r.checkNotLeftBehind(ctx, own, term); err != nil {
 		return err
 	}
 	if err := r.markStore(ctx, term); err != nil {

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -131,8 +133,6 @@ type replica struct {
 	barrier barrier
 	queue   queue
 	room    room
-	// crowded says that etcd has reached its reserve.
-	crowded atomic.Bool
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.
@@ -151,6 +151,8 @@ type replica struct {
 	// storeChecked is set once the store is known not to be ahead of the log.
 	storeChecked atomic.Bool
 	late         lateObjects
+	finds        singleflight.Group
+	ailment      ailment
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -186,7 +188,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}
@@ -242,6 +244,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leading = leads
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
+		r.ailment.beginTerm(now)
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)

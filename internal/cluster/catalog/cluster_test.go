@@ -26,6 +26,7 @@ import (
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -74,6 +75,8 @@ type member struct {
 	// Each delays what passes: from the client, to the log, and back from the log.
 	fromClient, toLog, fromLog gate
 	heads, calls               atomic.Int64
+	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
+	cutFromStore, cannotCheckpoint atomic.Bool
 }
 
 // gate holds up all who pass while it is shut.
@@ -214,10 +217,17 @@ func (s memberStore) Delete(ctx context.Context, name string) error {
 }
 
 func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
-	if s.m.storeFull.Load() {
+	if s.m.storeFull.Load() || s.m.cutFromStore.Load() || s.m.cannotCheckpoint.Load() && cluster != objstore.Archive {
 		return "", syscall.ENOSPC
 	}
 	return s.Store.Put(ctx, cluster, kind, begun, data)
+}
+
+func (s memberStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if s.m.cutFromStore.Load() {
+		return nil, syscall.EIO
+	}
+	return s.Store.Get(ctx, name, offset, length)
 }
 
 // link is the log as one member reaches it.

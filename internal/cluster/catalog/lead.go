@@ -72,7 +72,7 @@ func (r *replica) lead() {
 	}
 }
 
-// campaign appends an entry, and so takes over, if the log is new or its leader seems gone, or gateways reach this replica and not the leader.
+// campaign appends an entry, and so takes over, if the log is new or its leader seems gone, or gateways or the store can be reached by this replica and not by the leader.
 func (r *replica) campaign() {
 	r.mu.Lock()
 	meta, still := r.last, time.Since(r.lastEntry)
@@ -81,7 +81,7 @@ func (r *replica) campaign() {
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = takeoverDelay // It has this address, so it is almost surely dead.
 	}
-	if meta.Deaf && r.sought.lasts(time.Now()) {
+	if now := time.Now(); meta.Deaf && r.sought.lasts(now) || meta.Ailing && r.ailment.canRelieve(now) {
 		due = 0
 	}
 	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
@@ -129,6 +129,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
+		batch.Ailing = r.ailment.ails(now, r.CheckpointEvery)
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved)
 		}

@@ -2,17 +2,19 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // A leader that has found the log's marker in its store puts a new one there, and logs that. So
-// a copy of the store passes for the cluster's only until the catalogs have been restarted.
+// a copy of the store has the marker only until the catalogs have been restarted. Until then, see checkStored.
 
 // markerEvery is how soon a lost copy of the marker is replaced. Each look lists the whole archive.
 const markerEvery = time.Minute
@@ -89,6 +91,42 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 		err = archive.ErrOtherStore
 	}
 	return found, err
+}
+
+var errLeftBehind = fmt.Errorf("%w (this one has an earlier state of the cluster's store)", archive.ErrOtherStore)
+
+// checkNotLeftBehind stops a new leader whose store is a copy that was made under the last one. Such a copy has
+// the marker, but its archive ends early, and it lacks the bundles that came since. own was listed in this term.
+func (r *replica) checkNotLeftBehind(ctx context.Context, own archive.Listing, term uint64) error {
+	archived := own.Newest().Last
+	var meta *wire.Meta
+	var newest string
+	if err := r.read(func(v *state.View) error {
+		meta, newest = v.Meta(), v.NewestBundle(archived)
+		return nil
+	}); err != nil || meta.StoreMarker == nil || meta.LastPush == 0 {
+		return err
+	}
+	behind := archived < meta.SnapshotHorizon // That horizon waits for the archive.
+	if !behind && newest != "" {
+		err := archive.Find(ctx, r.Store, newest)
+		behind = errors.Is(err, objstore.ErrNotFound)
+		if !behind && err != nil {
+			return err
+		}
+	}
+	if !behind {
+		return nil
+	}
+	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, nil)
+	if err != nil || found.Adopted {
+		return err
+	}
+	if r.termStart.Load() != term {
+		return errNotLeader
+	}
+	r.fail(errLeftBehind)
+	return errLeftBehind
 }
 
 // lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it goes on

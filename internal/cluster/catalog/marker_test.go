@@ -126,10 +126,11 @@ func TestAStoreThatHasLostOnlyItsMarkerIsMarkedAgain(t *testing.T) {
 
 func TestOnlyProofOfARollbackStopsTheCluster(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
+		writer := archive.WriterOf(c.begin(admin, 0).Leader)
 		report := func(epoch, hash uint64) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			lost := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: epoch, Hash: hash}}
+			lost := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: epoch, Hash: hash, Writer: writer}}
 			_, err := c.Submit(ctx, &wire.Command{Kind: lost})
 			return err
 		}
@@ -141,6 +142,23 @@ func TestOnlyProofOfARollbackStopsTheCluster(t *testing.T) {
 		for range 2 {
 			require.ErrorIs(t, c.restart(), errRolledBack)
 		}
+	})
+}
+
+func TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		old := c.begin(admin, 0)
+		require.NoError(t, c.restart())
+		time.Sleep(10 * snapshotAge)
+		report := func(leader string) error {
+			lost := &wire.ReportLostEntry{Epoch: old.Head, Hash: old.HeadHash, Writer: archive.WriterOf(leader)}
+			_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: lost}})
+			return err
+		}
+		require.NoError(t, report(old.Leader))
+		require.Error(t, report("a leader of the lost history"))
+		require.ErrorIs(t, c.restart(), errRolledBack)
 	})
 }
 

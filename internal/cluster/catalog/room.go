@@ -16,8 +16,6 @@ import (
 // The log is trimmed only after a checkpoint is committed in it, so an etcd that reached its quota could never
 // empty itself. The leader keeps a part of the quota for those commits, and for taking access away.
 const (
-	// reservedPart is a half, since etcd's quota counts its file, whose free pages and compactions take much more than what is in use.
-	reservedPart = 2
 	// roomCheck is how often etcd is asked for its size. That lags by up to 2 s, so the last few periods' commands count as well.
 	roomCheck     = time.Second
 	periodsUnseen = 4
@@ -35,14 +33,14 @@ type room struct {
 	taken [periodsUnseen]int64
 }
 
-// observe begins a new period, and reports whether the log has reached the reserve.
-func (r *room) observe(members []log.Member) (crowded bool) {
+// observe begins a new period.
+func (r *room) observe(members []log.Member) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	least := int64(math.MaxInt64)
 	for _, member := range members {
 		if member.Quota > 0 {
-			least = min(least, member.Quota-member.Quota/reservedPart-member.Used)
+			least = min(least, member.Quota/log.QuotaFactor-member.Used)
 		}
 	}
 	if least < math.MaxInt64 {
@@ -50,6 +48,12 @@ func (r *room) observe(members []log.Member) (crowded bool) {
 		copy(r.taken[1:], r.taken[:])
 		r.taken[0] = 0
 	}
+}
+
+// crowded reports whether the log has reached the reserve.
+func (r *room) crowded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	return r.known && r.left < maxCommandBytes
 }
 
@@ -72,8 +76,9 @@ func (r *replica) watchRoom() {
 	r.every(roomCheck, "room", func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, roomCheck)
 		defer cancel()
-		crowded := r.room.observe(r.Log.Members(ctx))
-		if !r.crowded.Swap(crowded) && crowded {
+		wasCrowded := r.room.crowded()
+		r.room.observe(r.Log.Members(ctx))
+		if r.room.crowded() && !wasCrowded {
 			slog.Warn("etcd's space exceeded what ordinary writes may take, so they are refused until checkpoints let the log be trimmed")
 		}
 		return nil

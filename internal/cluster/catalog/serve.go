@@ -245,6 +245,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if refusal := r.checkRoom(cmd); refusal != nil {
 		return &wire.Result{Refusal: refusal}, nil
 	}
+	if err := r.checkStored(ctx, cmd); err != nil {
+		return nil, err
+	}
 	return r.queue.submit(ctx, cmd)
 }
 

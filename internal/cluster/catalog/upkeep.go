@@ -67,11 +67,12 @@ func (r *replica) keepCheckpoints() {
 		}); err != nil {
 			return err
 		}
-		if renewal == nil && !r.crowded.Load() && time.Now().Before(due) {
+		if renewal == nil && !r.room.crowded() && time.Now().Before(due) {
 			return nil
 		}
 		due = time.Now().Add(r.CheckpointEvery)
 		err := r.checkpoint(ctx, uploader)
+		r.ailment.noteCheckpoint(time.Now(), err)
 		if errors.Is(err, state.ErrDamaged) {
 			r.fail(err)
 		}

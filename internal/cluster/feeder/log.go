@@ -53,7 +53,7 @@ func decode(list []*wire.Update) ([]*update, error) {
 func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update) {
 	for _, u := range updates {
 		own := &wire.Update{
-			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent,
+			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Writer: u.Writer,
 			Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon, Lists: u.Lists, Access: u.Access,
 			Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
 		}

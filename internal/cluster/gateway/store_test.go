@@ -10,12 +10,10 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/ingest"
-	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/store/tree"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // mount is a gateway's way to the cluster's store, in whose place a test can put another.
@@ -58,7 +56,7 @@ func TestNoPushIsAcknowledgedIntoAStoreThatWasSwapped(t *testing.T) {
 	refuse := func() {
 		answer := c.send("push", "o/new")
 		require.Equal(t, http.StatusServiceUnavailable, answer.StatusCode)
-		require.Contains(t, as[api.ErrorResponse](c, answer).Error.Message, archive.ErrOtherStore.Error())
+		require.Contains(t, as[api.ErrorResponse](c, answer).Error.Message, "this object store isn't the cluster's")
 	}
 	refuse()
 	strays := wrong.Names()
@@ -75,7 +73,6 @@ func TestNoPushIsAcknowledgedIntoAStoreThatWasSwapped(t *testing.T) {
 }
 
 func TestNoPushIsAcknowledgedIntoACopyOfTheStore(t *testing.T) {
-	knownbug.Expect(t, "a copy of the store that was made under the present leader takes pushes")
 	c, m := startWithMount(t)
 	copied := memstore.New()
 	for _, name := range m.Names() {
@@ -85,4 +82,5 @@ func TestNoPushIsAcknowledgedIntoACopyOfTheStore(t *testing.T) {
 	}
 	m.other.Store(copied)
 	require.Equal(t, http.StatusServiceUnavailable, c.send("push", "o/new").StatusCode)
+	c.refused(api.CodeNotFound, root, "GET repos/o/new", "")
 }

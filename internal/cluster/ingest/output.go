@@ -231,7 +231,7 @@ func (in *Ingester) store(ctx context.Context, parts []*part) error {
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("the object store didn't take the push: %w", err)
 	}
-	return in.confirmStore(ctx)
+	return nil
 }
 
 // storeTimeout gives a store that is down time to fail over, and a slow one a second for each MiB.

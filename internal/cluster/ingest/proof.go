@@ -12,16 +12,11 @@ func (p *push) proveStore(ctx context.Context) error {
 	if p.repeat {
 		return nil
 	}
-	return p.in.prover.Prove(ctx, p.before.StoreMarker)
-}
-
-// confirmStore fails unless what has just been stored went to the cluster's store.
-func (in *Ingester) confirmStore(ctx context.Context) error {
-	return in.prover.Confirm(ctx, markerOf(in.cfg.Catalog))
+	return p.in.prover.Prove(ctx, p.before.StoreMarker, markerOf(p.in.cfg.Catalog))
 }
 
 // markerOf asks for a repository that can't exist, since every such answer has the log's marker.
-func markerOf(catalog Catalog) func(context.Context) (*wire.StoreMarker, error) {
+func markerOf(catalog Catalog) storeproof.CurrentMarker {
 	return func(ctx context.Context) (*wire.StoreMarker, error) {
 		now, err := catalog.GetRepo(ctx, &wire.GetRepoRequest{Credentials: admin})
 		return now.GetStoreMarker(), err

@@ -63,7 +63,7 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
 		return errUnpaid
 	}
-	if err := r.feed.prover.Prove(ctx, kept.StoreMarker); err != nil {
+	if err := r.feed.prover.Prove(ctx, kept.StoreMarker, r.storeMarker); err != nil {
 		return err
 	}
 	store, err := r.storeFor(ctx, why, fresh, waited)
@@ -106,9 +106,6 @@ func (h *host) upload(ctx context.Context, store objstore.Store, saved *shard.Sa
 	open := func(name string) (checkpoint.File, error) { return saved.Open(name) }
 	uploaded, err := checkpoint.UploadImmutable(ctx, store, h.cluster, begun, saved.Epoch, saved.Files, open, parent)
 	if err != nil {
-		return err
-	}
-	if err := h.feed.prover.Confirm(ctx, h.storeMarker); err != nil {
 		return err
 	}
 	commit.Shard, commit.Checkpoint = &h.number, uploaded.Since(parent)

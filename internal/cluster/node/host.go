@@ -132,13 +132,13 @@ func (h *host) storeMarker(ctx context.Context) (*wire.StoreMarker, error) {
 	return kept.GetStoreMarker(), err
 }
 
-// probeStore returns nil if this process's store is the cluster's, and works. Only then is what it lacks lost.
+// probeStore returns nil if this process's store is the cluster's and no copy of it, and works. Only then is what it lacks lost.
 func (h *host) probeStore(ctx context.Context) error {
 	marker, err := h.storeMarker(ctx)
 	if err != nil {
 		return err
 	}
-	return archive.Probe(ctx, h.feed.Store, h.cluster, marker)
+	return archive.Probe(ctx, h.feed.Store, h.cluster, marker, h.feed.Catalog.FindObject)
 }
 
 // askForCheckpoints logs that the shard's checkpoints must be taken anew.

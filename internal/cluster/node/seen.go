@@ -9,19 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
 	seenFile = "seen"
-	// seenEvery is how far back a rollback may go, after a crash, without a process noticing.
-	seenEvery = time.Second
 	// The file has one size, and fits a sector, so it is overwritten in place and never synced. That leaves room for maxLeft histories.
 	seenBytes = 500
 	maxLeft   = 16
@@ -33,6 +30,8 @@ type seen struct {
 	History uint64 `json:"history"`
 	Epoch   uint64 `json:"epoch"`
 	Hash    uint64 `json:"hash"`
+	// Writer tells the entry from another at its epoch when the log no longer has hashes so old.
+	Writer uint64 `json:"writer"`
 	// Left lists the histories that the process followed before. No recovery returns to one.
 	Left []uint64 `json:"left,omitempty"`
 }
@@ -50,30 +49,44 @@ func (n *Node) loadSeen() seen {
 	return last
 }
 
-// keepSeen notes how far a table that is proved has come, and does so once more when ctx ends.
+// keepSeen notes each advance of a table that is proved, and does so once more when ctx ends. A slow disk holds up only this.
 func (f *feed) keepSeen(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: saveEvery}
+	note := f.loadSeen()
+	var noted *wire.Update
 	for running := true; running; {
-		running = wait.Sleep(ctx, seenEvery)
-		if err := f.saveSeen(); err != nil {
+		running = f.advanced.Until(ctx, func() bool { return f.cache.Last() != noted }) == nil
+		noted = f.cache.Last()
+		if noted.GetHistory() != f.history {
+			continue
+		}
+		note = note.movedTo(noted)
+		if err := f.saveSeen(note); err != nil {
 			complaints.Do(func() { slog.Warn("can't note how far the log has come", "error", err) })
 		}
 	}
 }
 
-func (f *feed) saveSeen() error {
-	last := f.loadSeen()
-	if last.Epoch > 0 && last.History != f.history {
-		last.Left = append(last.Left, last.History)
+// isBefore reports whether an update is newer, and of the same history if one is noted. Those of earlier releases name none.
+func (s seen) isBefore(u *wire.Update) bool {
+	return u.History != 0 && (s.Epoch == 0 || u.History == s.History) && u.Epoch > s.Epoch
+}
+
+func (s seen) movedTo(u *wire.Update) seen {
+	left := slices.Clone(s.Left)
+	if s.Epoch > 0 && s.History != u.History {
+		left = append(left, s.History)
 	}
-	last.Left = slices.DeleteFunc(last.Left, func(history uint64) bool { return history == f.history })
-	last.Left, last.History = last.Left[max(0, len(last.Left)-maxLeft):], f.history
-	last.Epoch, last.Hash = f.table.Position()
-	data, err := json.Marshal(last)
+	left = slices.DeleteFunc(left, func(history uint64) bool { return history == u.History })
+	return seen{History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, Left: left[max(0, len(left)-maxLeft):]}
+}
+
+func (n *Node) saveSeen(note seen) error {
+	data, err := json.Marshal(note)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(f.Dir, seenFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(n.Dir, seenFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -87,7 +100,7 @@ func (s seen) isLostIn(log *wire.GetCheckpointsResponse) bool {
 	if log.History != s.History {
 		return slices.Contains(s.Left, log.History)
 	}
-	if s.Epoch > log.Head {
+	if s.Epoch > log.Head || s.Writer != 0 && s.Epoch > log.WriterEnd {
 		return true
 	}
 	behind := log.Head - s.Epoch
@@ -95,17 +108,21 @@ func (s seen) isLostIn(log *wire.GetCheckpointsResponse) bool {
 }
 
 // reportRollback returns nil once the process may join the log. If that lacks what the process has seen, the catalogs stop instead.
-func (n *Node) reportRollback(ctx context.Context) error {
+// table is the access table from its disk, or nil. Neither file is synced, so after a power cut either may be the newer.
+func (n *Node) reportRollback(ctx context.Context, table *access.Cache) error {
 	last := n.loadSeen()
+	if table != nil && last.isBefore(table.Last()) {
+		last = last.movedTo(table.Last())
+	}
 	if last.Epoch == 0 {
 		return nil
 	}
-	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true})
+	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true, Writer: last.Writer})
 	if err != nil || !last.isLostIn(log) {
 		return err
 	}
 	slog.Error("the log lacks an entry that this process was given, so it was rolled back; the cluster stops until `spur recover`", "epoch", last.Epoch)
-	report := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash}}
+	report := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash, Writer: last.Writer}}
 	_, err = n.Catalog.Submit(ctx, &wire.Command{Kind: report, History: log.History})
 	return err
 }

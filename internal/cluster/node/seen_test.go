@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,30 +14,31 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func TestWhatAProcessHasSeenIsOnItsDiskWithinASecond(t *testing.T) {
+func TestWhatAProcessHasSeenIsOnItsDiskAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &feed{Node: &Node{Config: Config{Dir: t.TempDir()}}, table: access.NewTable()}
+		dir := t.TempDir()
+		f := newFeed(&Node{Config: Config{Dir: dir}}, access.NewCache(filepath.Join(dir, tableFile), access.NewTable()), 7)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer synctest.Wait()
 		defer cancel()
 		go f.keepSeen(ctx)
-		time.Sleep(seenEvery / 2)
 		for epoch := uint64(1); epoch <= 3*maxLeft; epoch++ {
-			f.table.Apply(&wire.Update{Epoch: epoch, Hash: math.MaxUint64 - epoch})
-			time.Sleep(time.Second)
-			require.Equal(t, epoch, f.loadSeen().Epoch)
+			f.cache.Apply(&wire.Update{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9})
+			f.advanced.Fire()
+			synctest.Wait() // No time passes.
+			require.Equal(t, seen{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9}, f.loadSeen())
 		}
 	})
 }
 
 func TestTheHistoriesThatAProcessHasLeftFitOneSector(t *testing.T) {
-	f := &feed{Node: &Node{Config: Config{Dir: t.TempDir()}}, table: access.NewTable()}
-	f.table.Apply(&wire.Update{Epoch: 1, Hash: math.MaxUint64})
+	f := &Node{Config: Config{Dir: t.TempDir()}}
+	u := &wire.Update{Epoch: math.MaxUint64, Hash: math.MaxUint64, Writer: math.MaxUint64}
 	for i := range uint64(3 * maxLeft) {
-		f.history = math.MaxUint64 - i
-		require.NoError(t, f.saveSeen())
+		u.History = math.MaxUint64 - i
+		require.NoError(t, f.saveSeen(f.loadSeen().movedTo(u)))
 	}
-	require.True(t, f.loadSeen().isLostIn(&wire.GetCheckpointsResponse{History: f.history + 1}))
+	require.True(t, f.loadSeen().isLostIn(&wire.GetCheckpointsResponse{History: u.History + 1}))
 	data, err := os.ReadFile(filepath.Join(f.Dir, seenFile))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(data), 512)

@@ -39,11 +39,11 @@ func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 	if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != nil }); err != nil {
 		return nil, err
 	}
-	if err := n.reportRollback(ctx); err != nil {
+	cache, err := access.OpenCache(path)
+	if err := n.reportRollback(ctx, cache); err != nil {
 		return nil, err
 	}
 	var f *feed
-	cache, err := access.OpenCache(path)
 	if err == nil {
 		f, err = n.prove(ctx, cache)
 		// A catalog that doesn't answer is no reason to give the file up.

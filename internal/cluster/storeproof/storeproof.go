@@ -1,7 +1,8 @@
 // Package storeproof keeps a process whose flags name the wrong object store from harming its cluster.
 //
 // A command that names objects, or that calls some lost, carries the id of the marker that its process
-// has found in its own store. The catalog refuses it unless that is the marker which the log names now.
+// has found in its own store. The catalog refuses it unless that is the marker which the log names now,
+// and its leader finds the command's objects in its own store.
 package storeproof
 
 import (
@@ -20,10 +21,13 @@ import (
 )
 
 const (
-	// proofLife bounds how long a process begins uploads after another store has taken the place of its own. Confirm refuses those.
+	// proofLife bounds how long a process begins uploads after another store has taken the place of its own. The leader refuses those.
 	proofLife = 10 * time.Second
 	// retryPause spaces a command's attempts while a new leader has yet to log its marker.
 	retryPause = 50 * time.Millisecond
+	// markerWait outlasts an election and the new leader's first look at its store. markerPause spaces the looks meanwhile.
+	markerWait  = 3 * time.Second
+	markerPause = 200 * time.Millisecond
 )
 
 // Prover remembers the marker that a process last found in its store. It is safe for concurrent use.
@@ -45,31 +49,25 @@ func New(store objstore.Store) *Prover { return &Prover{store: store} }
 
 // Prove fails unless the store has a marker that the catalog has just named. It comes before an
 // upload, so that no code goes to the wrong store. It reads the store only once in a while.
-func (p *Prover) Prove(ctx context.Context, marker *wire.StoreMarker) error {
-	if last := p.last.Load(); last.fresh() && last.marker.GetId() == marker.GetId() {
-		return nil
-	}
-	return p.look(ctx, marker)
-}
-
-// Confirm comes after an upload, and always reads the store, which may have been swapped since Prove.
-// current returns the marker that the log names now.
-func (p *Prover) Confirm(ctx context.Context, current func(context.Context) (*wire.StoreMarker, error)) error {
-	if last := p.last.Load(); last != nil && last.marker != nil {
-		if err := archive.CheckMarker(ctx, p.store, last.marker); !errors.Is(err, archive.ErrOtherStore) {
+//
+// A store that was just adopted lacks the marker until the leader has logged a new one, which current returns.
+func (p *Prover) Prove(ctx context.Context, marker *wire.StoreMarker, current CurrentMarker) error {
+	for giveUp := time.Now().Add(markerWait); ; {
+		err := p.look(ctx, marker)
+		if !errors.Is(err, archive.ErrOtherStore) || time.Now().After(giveUp) || !wait.Sleep(ctx, markerPause) {
 			return err
 		}
-		// The proof ends, so no further upload begins. But the marker may only have been replaced.
-		p.last.CompareAndSwap(last, &proof{marker: last.marker})
+		marker, err = current(ctx)
+		if err != nil {
+			return err
+		}
 	}
-	marker, err := current(ctx)
-	if err != nil {
-		return err
-	}
-	return p.look(ctx, marker)
 }
 
 func (p *Prover) look(ctx context.Context, marker *wire.StoreMarker) error {
+	if last := p.last.Load(); last.fresh() && last.marker.GetId() == marker.GetId() {
+		return nil
+	}
 	began := time.Now()
 	if marker != nil {
 		if err := archive.CheckMarker(ctx, p.store, marker); err != nil {
@@ -80,10 +78,12 @@ func (p *Prover) look(ctx context.Context, marker *wire.StoreMarker) error {
 	return nil
 }
 
+// CurrentMarker returns the marker that the log names now.
+type CurrentMarker func(context.Context) (*wire.StoreMarker, error)
+
 // Catalog is how a Prover reaches the log.
 type Catalog struct {
-	// Marker returns the marker that the log names now.
-	Marker func(context.Context) (*wire.StoreMarker, error)
+	Marker CurrentMarker
 	// Submit gives the command a new id, and runs it.
 	Submit func(context.Context, *wire.Command) (*wire.Result, error)
 }
@@ -96,14 +96,20 @@ func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command)
 			if err != nil {
 				return nil, err
 			}
-			if err := p.Prove(ctx, marker); err != nil {
+			if err := p.Prove(ctx, marker, catalog.Marker); err != nil {
 				return nil, err
 			}
 		}
 		// An attempt that was hedged may still be on its way, so each has a command of its own.
 		attempt := proto.CloneOf(cmd)
-		attempt.Store = new(p.last.Load().marker.GetId())
+		last := p.last.Load()
+		attempt.Store = new(last.marker.GetId())
 		result, err := catalog.Submit(ctx, attempt)
+		if api.HasCode(err, wire.CodeNotStored) {
+			// The proof ends, so no further upload begins to a store that has taken the place of this process's.
+			p.last.CompareAndSwap(last, &proof{marker: last.marker})
+			return nil, api.Errorf(api.CodeUnavailable, "Give every process the same --store, and no copy of it.", "this object store isn't the cluster's: %v", err)
+		}
 		if !api.HasCode(err, wire.CodeOtherStore) {
 			return result, err
 		}

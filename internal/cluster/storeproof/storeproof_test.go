@@ -3,6 +3,8 @@ package storeproof
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,25 +13,19 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func TestAnUploadIsConfirmedOnlyByAMarkerThatTheStoreStillHas(t *testing.T) {
-	ctx, store := t.Context(), memstore.New()
-	var logged *wire.StoreMarker
-	current := func(context.Context) (*wire.StoreMarker, error) { return logged, nil }
-	empty := func() {
-		for _, name := range store.Names() {
-			require.NoError(t, store.Delete(ctx, name))
-		}
-	}
-	prover := New(store)
-	for range 2 { // The second time, a new leader's marker has replaced the one that was proved.
-		empty()
-		var err error
-		logged, err = archive.WriteMarker(ctx, store, "example", 1)
+func TestAProofWaitsForTheFirstMarkerOfAnAdoptedStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, adopted := t.Context(), memstore.New()
+		old, err := archive.WriteMarker(ctx, memstore.New(), "example", 1)
 		require.NoError(t, err)
-		require.NoError(t, prover.Confirm(ctx, current))
-	}
-
-	empty()
-	require.ErrorIs(t, prover.Confirm(ctx, current), archive.ErrOtherStore)
-	require.ErrorIs(t, prover.Prove(ctx, logged), archive.ErrOtherStore)
+		marked := time.Now().Add(2 * time.Second)
+		current := func(ctx context.Context) (*wire.StoreMarker, error) {
+			if time.Now().Before(marked) {
+				return old, nil
+			}
+			return archive.WriteMarker(ctx, adopted, "example", 2)
+		}
+		require.NoError(t, New(adopted).Prove(ctx, old, current))
+		require.ErrorIs(t, New(memstore.New()).Prove(ctx, old, current), archive.ErrOtherStore)
+	})
 }

@@ -121,10 +121,19 @@ func (c *Cache) Apply(u *wire.Update) {
 		return
 	}
 	c.table.Apply(u)
-	c.last = &wire.Update{Epoch: u.Epoch, Hash: u.Hash, SnapshotHorizon: c.table.Horizon(), Lists: u.Lists, Access: u.Access}
+	c.last = &wire.Update{
+		History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, SnapshotHorizon: c.table.Horizon(), Lists: u.Lists, Access: u.Access,
+	}
 	if len(u.Lists)+len(u.Access) > 0 {
 		c.unsaved = append(c.unsaved, c.last)
 	}
+}
+
+// Last returns what the cache keeps of the newest update that it has read or applied, or nil. The caller must not change it.
+func (c *Cache) Last() *wire.Update {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
 }
 
 // take returns the updates to append. The last is the newest, whether or not it changed anything.

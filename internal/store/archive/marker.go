@@ -62,6 +62,12 @@ func CheckMarker(ctx context.Context, store objstore.Store, marker *wire.StoreMa
 	return failure
 }
 
+// Find returns nil if a store has an object, and objstore.ErrNotFound if it says that it hasn't. It reads none of its bytes.
+func Find(ctx context.Context, store objstore.Store, name string) error {
+	_, err := store.Get(ctx, name, 0, 0)
+	return err
+}
+
 // HasEveryCopy reports whether a store gives each copy of a marker.
 func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) bool {
 	return !slices.ContainsFunc(marker.Copies, func(name string) bool {
@@ -70,12 +76,12 @@ func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreM
 	})
 }
 
-// Probe returns nil if a store is the cluster's, and works. Only then does a failed read say that the cluster has lost an object.
-func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker) error {
+// Probe returns nil if a store has the marker, and works.
+func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker, witnesses ...objstore.Witness) error {
 	if err := CheckMarker(ctx, store, marker); err != nil {
 		return err
 	}
-	return objstore.Probe(ctx, store, cluster)
+	return objstore.Probe(ctx, store, cluster, witnesses...)
 }
 
 // IsObjectsFault reports whether a read failed because of its object, and not because the store is down. That is a reason to

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/internal/store/log"
 )
 
 const (
@@ -50,10 +51,10 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	}
 	config.TickMs = uint(m.ElectionTimeout / heartbeats / time.Millisecond)
 	config.ElectionMs = config.TickMs * heartbeats
-	config.QuotaBackendBytes = int64(m.QuotaMiB) << 20
+	config.QuotaBackendBytes = log.QuotaFactor * int64(m.QuotaMiB) << 20
 	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
 	// A compaction copies the pages of the keys in one batch, each of up to 1 MiB. That must fit well inside the catalog's reserve.
-	config.CompactionBatchLimit = max(2, int(m.QuotaMiB)/16)
+	config.CompactionBatchLimit = max(2, log.QuotaFactor*int(m.QuotaMiB)/16)
 	config.MaxWalFiles = 2
 	config.BackendBatchInterval = flushEvery
 	config.EnableGRPCGateway = false

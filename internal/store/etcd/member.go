@@ -54,7 +54,7 @@ type Config struct {
 	Trust              *rpc.Trust
 	// ElectionTimeout should be well above an fsync plus a round trip.
 	ElectionTimeout time.Duration
-	// QuotaMiB is the size of database at which writes stop.
+	// QuotaMiB is the size of database at which ordinary writes stop. etcd's own quota has the catalog's reserve on top.
 	QuotaMiB uint32
 	// Unchecked is the operator's word that this disk is current.
 	Unchecked bool

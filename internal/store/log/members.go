@@ -7,6 +7,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// QuotaFactor is how many times as much etcd's quota must be as ordinary writes may use. The rest is the catalog's reserve. It is
+// so large because the quota counts etcd's file, whose free pages and compactions take much more than what is in use.
+const QuotaFactor = 2
+
 // Member is one of the servers that hold the log.
 type Member struct {
 	Address string

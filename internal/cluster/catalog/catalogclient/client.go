@@ -204,6 +204,12 @@ func (c *Client) RepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*
 	return askLeader(ctx, c, wire.CatalogClient.RepairTree, req)
 }
 
+// FindObject fails unless the leader's store has an object.
+func (c *Client) FindObject(ctx context.Context, name string) error {
+	_, err := askLeader(ctx, c, wire.CatalogClient.FindObject, &wire.ObjectName{Name: name})
+	return err
+}
+
 // Pace is a pacing.Ask.
 func (c *Client) Pace(ctx context.Context, req *wire.PaceRequest) (*wire.PaceResponse, error) {
 	return askLeader(ctx, c, wire.CatalogClient.Pace, req)

@@ -139,13 +139,14 @@ func (t *txn) checkStore(cmd *wire.Command) *api.Error {
 }
 
 // reportLostEntry records a rollback that nobody announced. That stops the cluster, so it takes proof:
-// the log has yet to reach the epoch, or is known to have another hash there.
+// the log has yet to reach the epoch, or is known to have another hash there, or the entry's writer wrote nothing so late in it.
 func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
 	if c.Hash == 0 || c.Epoch < t.meta.GenerationStart {
 		return
 	}
 	own, _ := t.hashBefore(c.Epoch)
-	if c.Epoch > t.before.Epoch || own != 0 && own != c.Hash {
+	pastWriter := c.Writer != 0 && c.Epoch > t.writerEnd(c.Writer)
+	if c.Epoch > t.before.Epoch || own != 0 && own != c.Hash || pastWriter {
 		t.meta.LostEntry = c.Epoch
 	}
 }
@@ -154,7 +155,11 @@ func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
 	t.meta.Deaf = t.batch.Deaf && t.since(4)
+	t.meta.Ailing = t.batch.Ailing && t.since(4)
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
+	if t.since(4) {
+		t.update.Writer = archive.WriterOf(t.batch.Leader)
+	}
 	if t.since(4) && t.batch.StoreMarker != nil {
 		t.meta.StoreMarker = t.batch.StoreMarker
 	}

@@ -31,6 +31,43 @@ func (v *View) held(object string) bool {
 	return false
 }
 
+// NewObjects returns the objects that a push or a checkpoint names, and that nothing holds yet.
+func (v *View) NewObjects(cmd *wire.Command) (objects []string) {
+	for _, ref := range cmd.GetAccept().GetBundles() {
+		objects = append(objects, ref.Object)
+	}
+	for _, run := range cmd.GetAccept().GetCommit().GetTree() {
+		objects = append(objects, run.Object)
+	}
+	for _, file := range cmd.GetCommitCheckpoint().GetCheckpoint().GetFiles() {
+		objects = append(objects, file.Parts...)
+	}
+	return slices.DeleteFunc(objects, v.held)
+}
+
+// NewestBundle returns the held bundle that was begun last, or "" if none was begun from an epoch on. It may miss those behind the snapshot horizon.
+func (v *View) NewestBundle(from uint64) (newest string) {
+	consider := func(push *wire.Push) {
+		for _, ref := range push.Bundles {
+			_, _, begun, _ := objstore.ParseName(ref.Object)
+			if begun >= from {
+				newest, from = ref.Object, begun
+			}
+		}
+	}
+	for _, row := range v.between(in(tableSettled).epoch(from), in(tableSettled).end()) {
+		push := &wire.Push{}
+		v.decode(row, push)
+		consider(push)
+	}
+	for _, queue := range v.backlog.byRepo {
+		for _, pending := range queue {
+			consider(pending.Push)
+		}
+	}
+	return newest
+}
+
 func errStale(what string) *api.Error {
 	return api.Errorf(api.CodeUnavailable, "Send it again.", "the %s took so long that data it depends on may have been collected", what)
 }

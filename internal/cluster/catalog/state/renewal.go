@@ -39,6 +39,9 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
 	}
+	if req.Writer != 0 {
+		resp.WriterEnd = v.writerEnd(req.Writer)
+	}
 	if req.WithHashes {
 		resp.Hashes = v.table.Hashes(v.meta.Epoch, maxHashesSent)
 	}

@@ -6,11 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAVersionOfALostHistoryNamesNoOtherState(t *testing.T) {
-	knownbug.Expect(t, "after a rollback of everything, an If-Match from before it may pass on other settings")
 	// Each call is one way in which the same log goes on.
 	versionAfter := func(reader string) (version uint64) {
 		h := newHistory(t)

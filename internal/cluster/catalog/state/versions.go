@@ -10,9 +10,22 @@ import (
 
 // A version is the epoch of a write, followed by the command's place in that entry.
 // So no two writes share one, even to a name that was deleted in between.
-const placeBits = 16
+//
+// A log that is rolled back gives its epochs anew. So an entry's places begin at a number from its hash.
+const (
+	placeBits = 16
+	// mostPlaces is more than the commands of any entry.
+	mostPlaces = 1 << 10
+)
 
-func (t *txn) version() uint64      { return t.meta.Epoch<<placeBits | uint64(t.serial) }
+func (t *txn) version() uint64 {
+	place := uint64(t.serial)
+	if t.since(4) {
+		place += t.update.Hash % (1<<placeBits - mostPlaces)
+	}
+	return t.meta.Epoch<<placeBits | place
+}
+
 func epochOf(version uint64) uint64 { return version >> placeBits }
 
 // checkPrecondition judges a caller's If-Match or If-None-Match.

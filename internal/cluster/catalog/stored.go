@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A fresh copy of the store has the marker, so a marker can't show that an upload reached the cluster's store.
+// That store is the leader's. So the leader looks there for each object before the log names it.
+
+// findsAtOnce lets the largest push or checkpoint pass in a second or two.
+const findsAtOnce = 32
+
+// FindObject implements wire.CatalogServer.
+func (s *Server) FindObject(ctx context.Context, req *wire.ObjectName) (*wire.Empty, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, r.find(ctx, []string{req.Name})
+}
+
+// checkStored fails unless the store has the objects that another process has uploaded for a command.
+func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
+	if cmd.Store == nil {
+		return nil
+	}
+	var objects []string
+	if err := r.read(func(v *state.View) error {
+		objects = v.NewObjects(cmd)
+		return nil
+	}); err != nil || len(objects) == 0 {
+		return err
+	}
+	return r.find(ctx, objects)
+}
+
+// find first waits for this term's marker, which shows that the leader's own store has been checked.
+func (r *replica) find(ctx context.Context, objects []string) error {
+	if err := r.until(ctx, func() bool { return !r.leads() || r.ownMarker() != nil }); err != nil {
+		return err
+	}
+	if !r.leads() {
+		return errNotLeader
+	}
+	finds, ctx := errgroup.WithContext(ctx)
+	finds.SetLimit(findsAtOnce)
+	for _, object := range objects {
+		finds.Go(func() error { return r.findShared(ctx, object) })
+	}
+	err := finds.Wait()
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, objstore.ErrNotFound):
+		return api.Errorf(wire.CodeNotStored, "Give every process the same --store.", "the store of the catalogs' leader lacks what was just stored: %v", err)
+	}
+	return rpc.Unavailable("the catalogs' leader can't read the object store: %v", err)
+}
+
+// findShared makes one request for the pushes that share an object, and arrive together.
+func (r *replica) findShared(ctx context.Context, object string) error {
+	select {
+	case found := <-r.finds.DoChan(object, func() (any, error) { return nil, archive.Find(r.ctx, r.Store, object) }):
+		return found.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// upload stores an object as another process would.
+func (c *cluster) upload(store *memstore.Store, kind string) string {
+	name, err := store.Put(c.t.Context(), c.begin(admin, 0).Cluster.Id, kind, c.head(), []byte("bytes"))
+	require.NoError(c.t, err)
+	return name
+}
+
+func (c *cluster) submitFrom(store *memstore.Store, cmd *wire.Command) error {
+	_, err := storeproof.New(store).Submit(c.t.Context(), storeproof.Catalog{Marker: c.marker, Submit: c.Submit}, cmd)
+	return err
+}
+
+func acceptOf(name, bundle string, tree ...*wire.Run) *wire.Command {
+	accept := &wire.Accept{Name: name, Bundles: []*wire.BundleRef{{Object: bundle}}, Commit: &wire.Commit{Id: "1", Tree: tree}}
+	return &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
+}
+
+func (c *cluster) pushInto(store *memstore.Store, name string) error {
+	return c.submitFrom(store, acceptOf(name, c.upload(store, "bundle")))
+}
+
+func TestTheLogNamesNoObjectThatOnlyACopyOfTheStoreHas(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		copied := c.copyOfStore()
+		for name, naming := range map[string]func(object string) *wire.Command{
+			"bundle": func(object string) *wire.Command { return acceptOf("o/a", object) },
+			"tree": func(object string) *wire.Command {
+				return acceptOf("o/b", c.upload(c.store, "bundle"), &wire.Run{Object: object})
+			},
+			"part": func(object string) *wire.Command {
+				file := &wire.CheckpointFile{Name: "file", Parts: []string{c.upload(c.store, "part"), object}}
+				saved := &wire.Checkpoint{Id: "first", Epoch: c.visible.Load(), Files: []*wire.CheckpointFile{file}}
+				return &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: new(uint32(0)), Checkpoint: saved}}}
+			},
+		} {
+			err := c.submitFrom(copied, naming(c.upload(copied, name)))
+			require.True(t, api.HasCode(err, api.CodeUnavailable), "%s: %v", name, err)
+			require.ErrorContains(t, err, "isn't the cluster's", name)
+			require.NoError(t, c.submitFrom(c.store, naming(c.upload(c.store, name))), name)
+		}
+	})
+}
+
+// A shard process calls nothing lost unless such a probe passes.
+func TestACopyOfTheStoreFailsAProbe(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		marker, err := c.marker(t.Context())
+		require.NoError(t, err)
+		id := c.begin(admin, 0).Cluster.Id
+		require.NoError(t, archive.Probe(t.Context(), c.store, id, marker, c.FindObject))
+		err = archive.Probe(t.Context(), c.copyOfStore(), id, marker, c.FindObject)
+		require.True(t, api.HasCode(err, wire.CodeNotStored), err)
+	})
+}
+
+func TestACatalogOnACopyOfTheStoreDoesNotLead(t *testing.T) {
+	for name, since := range map[string]time.Duration{"just made": 0, "older than the snapshots": 3 * snapshotAge} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, c *cluster) {
+				c.report()
+				leads, follows := c.roles()
+				own, copied := c.store, c.copyOfStore()
+				require.NoError(t, follows.stop())
+				c.store = copied
+				follows.start()
+				c.store = own
+				require.NoError(t, c.pushInto(own, "o/acknowledged"))
+				time.Sleep(since)
+
+				leads.pause(true)
+				time.Sleep(2 * electionAfter)
+				require.ErrorIs(t, follows.stop(), archive.ErrOtherStore)
+				leads.pause(false)
+				require.NoError(t, c.pushInto(own, "o/next"))
+			})
+		})
+	}
+}
+
+func TestPushesGoOnWhenOnlyTheLeaderIsCutOffFromTheStore(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		leads.cutFromStore.Store(true)
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+	})
+}
+
+func TestALeaderThatCannotCheckpointIsRelieved(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		leads.cannotCheckpoint.Store(true)
+		failingFrom := c.head()
+		time.Sleep(10 * checkpointEvery)
+		kept, err := c.log.Read(t.Context(), 0)
+		require.NoError(t, err)
+		require.Greater(t, kept[0].Epoch, failingFrom, "etcd is trimmed")
+	})
+}
+
+func TestTheLeadStaysPutWhileTheStoreIsDownForAll(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		before := c.begin(admin, 0).Leader
+		c.storeFull.Store(true)
+		time.Sleep(checkpointEvery + 2*time.Second)
+		c.storeFull.Store(false)
+		time.Sleep(3 * checkpointEvery)
+		require.Equal(t, before, c.begin(admin, 0).Leader)
+	})
+}
