@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -284,4 +285,64 @@ func TestANoteThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 	err := archive.TakeSuspects(t.Context(), failing(store, unread...), "example", func(archive.Suspects) error { return nil })
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Equal(t, unread, store.Names())
+}
+
+// halfWritingStore fails the write of one name, and yet lists it from then on.
+type halfWritingStore struct {
+	*memstore.Store
+	name string
+}
+
+func (s halfWritingStore) PutAs(ctx context.Context, name string, data []byte) error {
+	if name != s.name {
+		return s.Store.PutAs(ctx, name, data)
+	}
+	s.Plant(name, nil)
+	return syscall.EIO
+}
+
+func TestANameThatAFailedWriteLeftInABackupIsNoCopy(t *testing.T) {
+	eachKindOfObject(t, func(t *testing.T, c *cluster, object string) {
+		backup := memstore.New()
+		_, err := c.backUp(halfWritingStore{backup, object})
+		require.ErrorIs(t, err, syscall.EIO)
+		_, err = c.backUp(backup)
+		require.NoError(t, err)
+		copied, err := backup.Get(t.Context(), object, 0, -1)
+		require.NoError(t, err)
+		require.NotEmpty(t, copied)
+	})
+}
+
+// checkingStore withholds one object unless it is read in ranges, as S3 does with one that fails its checksum.
+type checkingStore struct {
+	objstore.Store
+	bad string
+}
+
+func (s checkingStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == s.bad && offset == 0 && length == -1 {
+		return nil, frame.ErrDamaged
+	}
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+func TestARestoreFromS3KeepsWhatIsGoodOfABadBundle(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		object, backup, restored := c.pushBundle("o/a"), memstore.New(), memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		spoilt, err := backup.Get(t.Context(), object, 0, -1)
+		require.NoError(t, err)
+		spoilt[len(spoilt)-1] ^= 1
+		backup.Plant(object, spoilt)
+
+		result, err := restore(t, checkingStore{backup, object}, restored)
+		require.NoError(t, err)
+		require.Equal(t, []string{object}, result.Damaged)
+		kept, err := restored.Get(t.Context(), object, 0, -1)
+		require.NoError(t, err)
+		require.Equal(t, spoilt, kept)
+	})
 }

@@ -344,7 +344,7 @@ func (c *copier) copyObject(ctx context.Context, name string, check func([]byte)
 			return err
 		}
 	}
-	data, err := objstore.Read(ctx, c.From, name, 0, -1)
+	data, err := objstore.ReadUnchecked(ctx, c.From, name)
 	if err != nil {
 		return err
 	}
@@ -379,17 +379,26 @@ func (c *copier) noteSpoilt(name string, outcome error) bool {
 func (c *copier) noteCopied(name string, objects int, bytes int64) {
 	c.copied.Add(int64(objects))
 	c.copiedBytes.Add(bytes)
-	if c.spoilt.remove(name) {
+	if c.spoilt.remove(name) && c.targetHas(name) {
 		c.replaced.Add(1)
 	}
 }
 
 func (c *copier) put(ctx context.Context, name string, data []byte) error {
-	if err := c.To.PutAs(ctx, name, data); err != nil {
+	if err := c.putPart(ctx, name, name, data); err != nil {
 		return err
 	}
 	c.noteCopied(name, 1, int64(len(data)))
 	return nil
+}
+
+// putPart stores an object of what is copied. A write that fails may leave a name that is listed and can't be read, so the next run must check it.
+func (c *copier) putPart(ctx context.Context, what, name string, data []byte) error {
+	err := c.To.PutAs(ctx, name, data)
+	if err != nil {
+		c.spoilt.add(what)
+	}
+	return err
 }
 
 // checkpointDamage says that none of a folder's checkpoints is whole.
@@ -464,7 +473,7 @@ func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error 
 			return err
 		}
 	}
-	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.To.PutAs(ctx, file.Parts[i], part) })
+	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.putPart(ctx, file.ID(), file.Parts[i], part) })
 	if err == nil {
 		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
 	}

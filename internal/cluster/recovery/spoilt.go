@@ -11,7 +11,7 @@ import (
 )
 
 // spoilt holds the objects, and the checkpoints' files, that a backup has by name and that were found bad
-// there. They don't count as copies. A run that can't replace them leaves a note in the backup for the next.
+// there, or whose write failed. They don't count as copies. A run that can't replace them leaves a note in the backup for the next.
 type spoilt struct {
 	target  objstore.Store
 	cluster string

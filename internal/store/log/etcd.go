@@ -26,6 +26,7 @@ type Etcd struct {
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.
 	seen atomic.Uint64
+	page pageSize
 }
 
 // NewEtcd returns the log held by the members at addrs, of which there must be
@@ -73,8 +74,8 @@ func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
 
 // Read returns a page of entries.
 func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
-	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: pageEntries}
-	return ask(ctx, l, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
+	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: l.page.entries()}
+	entries, err := ask(ctx, l, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
 		response, err := pb.NewKVClient(member).Range(ctx, request)
 		if err != nil {
 			return nil, err
@@ -88,6 +89,8 @@ func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
 		}
 		return entries, nil
 	})
+	l.page.note(entries, err)
+	return entries, err
 }
 
 // Append adds an entry if the head is still after.

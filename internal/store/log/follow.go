@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// pageEntries bounds a read to 32 MiB.
-	pageEntries = 32
 	// lateCheck is how often a watch is compared with the heads that this client
 	// has seen. One that stays behind for a whole period is dropped.
 	lateCheck = 50 * time.Millisecond
@@ -32,6 +30,7 @@ func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) erro
 	f := &follower{log: l, at: after, each: each}
 	for ctx.Err() == nil {
 		page, err := f.readPage(ctx)
+		l.page.note(page.entries, err)
 		if isFinding(err) {
 			return err
 		}
@@ -68,7 +67,8 @@ type page struct {
 
 func (f *follower) readPage(ctx context.Context) (page, error) {
 	after := f.at
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(after.Epoch+1), entryKey(after.Epoch+1+pageEntries))}}
+	first, count := after.Epoch+1, uint64(f.log.page.entries())
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(first), entryKey(first+count))}}
 	return ask(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {

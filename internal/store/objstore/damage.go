@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,6 +24,21 @@ func Read(ctx context.Context, store Store, name string, offset, length int64) (
 		return data, err
 	}
 	return nil, fmt.Errorf("%s: %w: %w", name, ErrUnread, err)
+}
+
+// ReadUnchecked is Read of a whole object, for a caller who checks its bytes. S3 withholds all of an object
+// that fails its checksum, but can't check a range, so such an object is read as two.
+func ReadUnchecked(ctx context.Context, store Store, name string) ([]byte, error) {
+	data, err := Read(ctx, store, name, 0, -1)
+	if !errors.Is(err, frame.ErrDamaged) {
+		return data, err
+	}
+	first, firstErr := Read(ctx, store, name, 0, 1)
+	rest, restErr := Read(ctx, store, name, 1, -1)
+	if firstErr != nil || restErr != nil {
+		return nil, cmp.Or(firstErr, restErr)
+	}
+	return append(first, rest...), nil
 }
 
 // IsDamage reports whether a read failed because the store answered that the object

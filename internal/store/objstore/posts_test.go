@@ -165,3 +165,26 @@ func TestAPostGoesOnceTheStoresOwnClockHasLongPassedIt(t *testing.T) {
 	require.Zero(t, postsOf("example"))
 	require.Equal(t, fence, postsOf(objstore.Archive))
 }
+
+func TestAListingOutlastsTheEmptyPagesOfAVersionedBucket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts an attempt's time")
+	}
+	t.Parallel()
+	const emptyPages, pageTime = 30, time.Second / 2
+	s := newFakeS3(t, 1)
+	archived := put(t, s.store, objstore.Archive, []byte("x"))
+	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		query := r.URL.Query()
+		passed, _ := strconv.Atoi(query.Get("continuation-token"))
+		if passed == emptyPages {
+			query.Del("continuation-token")
+			r.URL.RawQuery = query.Encode()
+			healthy(w, r)
+			return
+		}
+		time.Sleep(pageTime)
+		fmt.Fprintf(w, "<ListBucketResult><Name>bucket</Name><IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken></ListBucketResult>", passed+1)
+	})))
+	require.Equal(t, []string{archived}, listedBy(t, s.store.ListArchive))
+}

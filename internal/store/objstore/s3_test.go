@@ -280,3 +280,20 @@ func TestAnObjectIsDamagedOnlyIfNoHostMayHaveItWhole(t *testing.T) {
 		require.Equal(t, damaged, objstore.IsDamage(err), "%s: %v", other, err)
 	}
 }
+
+func TestAnObjectThatFailsItsChecksumCanBeReadUnchecked(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 1)
+	name := put(t, s.store, "example", []byte("one good slice, one bad"))
+	stored, err := s.backend.HeadObject("bucket", name)
+	require.NoError(t, err)
+	spoilt := []byte("one good slice, one bAd")
+	_, err = s.backend.PutObject("bucket", name, stored.Metadata, bytes.NewReader(spoilt), int64(len(spoilt)), nil)
+	require.NoError(t, err)
+
+	_, err = s.store.Get(t.Context(), name, 0, -1)
+	require.True(t, objstore.IsDamage(err), err)
+	data, err := objstore.ReadUnchecked(t.Context(), s.store, name)
+	require.NoError(t, err)
+	require.Equal(t, spoilt, data)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 
@@ -70,7 +71,9 @@ func (s *s3Store) list(ctx context.Context, prefix string, fullPage int, each fu
 func (s *s3Store) page(ctx context.Context, prefix, after string, size int) ([]minio.ObjectInfo, error) {
 	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: size, Recursive: true}
 	return try(ctx, s.hosts, listHedgeDelay, func(a *attempt) (page []minio.ObjectInfo, _ error) {
-		for object := range a.ListObjectsIter(a.ctx, s.bucket, options) {
+		// S3 answers with empty pages while it passes a versioned bucket's delete markers. Each answer is progress.
+		progress := &httptrace.ClientTrace{GotFirstResponseByte: func() { a.giveUp.Reset(patience(listHedgeDelay)) }}
+		for object := range a.ListObjectsIter(httptrace.WithClientTrace(a.ctx, progress), s.bucket, options) {
 			if object.Err != nil {
 				return nil, object.Err
 			}

@@ -48,6 +48,8 @@ const (
 	slowDown = "SlowDown"
 )
 
+func patience(usual time.Duration) time.Duration { return giveUpAfter + giveUpFactor*usual }
+
 func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
 
 // PutTime returns how much of a Put's time its size can explain, in a store that is well.
@@ -86,7 +88,7 @@ func (a *attempt) extend(transfer time.Duration) {
 	if a.late.Stop() {
 		a.late.Reset(usualHedgeDelay + transfer)
 	}
-	a.giveUp.Reset(giveUpAfter + giveUpFactor*transfer)
+	a.giveUp.Reset(patience(transfer))
 }
 
 // try returns the first success of do on any host. It backs off between rounds, and not
@@ -175,7 +177,7 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 			h.setHealth(silent)
 		}
 	})
-	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.hedgeDelay, func() { cancel(errors.New("no answer in time")) })
+	a.giveUp = time.AfterFunc(patience(r.hedgeDelay), func() { cancel(errors.New("no answer in time")) })
 	defer a.giveUp.Stop()
 
 	value, err := r.do(a)
