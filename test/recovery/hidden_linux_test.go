@@ -63,7 +63,7 @@ func (r *rolledBack) notePath() string { return filepath.Join(r.shard.Dir, "seen
 
 // requireNeverReads waits until the catalog has stopped, or the revoked token has had its answer to a request.
 func (r *rolledBack) requireNeverReads(path string) {
-	r.Await("a verdict on the token", func(ctx context.Context) error {
+	harness.Eventually(r.t, "a verdict on the token", func(ctx context.Context) error {
 		if !r.catalog.Running() {
 			return nil
 		}
@@ -79,7 +79,7 @@ func (r *rolledBack) requireNeverReads(path string) {
 // requireStopsOnceTheShardIsBack fails if the shard process serves the old log instead.
 func (r *rolledBack) requireStopsOnceTheShardIsBack() {
 	r.shard.Start()
-	r.Await("the catalog to stop", func(ctx context.Context) error {
+	harness.Eventually(r.t, "the catalog to stop", func(ctx context.Context) error {
 		if !r.catalog.Running() {
 			return nil
 		}
@@ -87,6 +87,7 @@ func (r *rolledBack) requireStopsOnceTheShardIsBack() {
 		require.True(r.t, err != nil || page.Partial, "the revoked token gets a complete answer")
 		return errors.New("it still runs")
 	})
+	awaitRollbackRefusal(r.t, r.catalog)
 }
 
 func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
