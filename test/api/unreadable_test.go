@@ -74,26 +74,26 @@ func probingQuestions(w *world, random *rand.Rand) (questions []question) {
 
 func firstAnswers(w *world, questions []question) (answers []string) {
 	for _, q := range questions {
-		answers = append(answers, q.answer(w, nil))
+		answers = append(answers, string(q.answer(w, nil)))
 	}
 	return answers
 }
 
 func requireSameAnswers(w *world, questions []question, before []string) {
 	for i, q := range questions {
-		require.Equal(w, before[i], q.answer(w, &before[i]), "%s %v", q.endpoint, q.fields)
+		require.Equal(w, before[i], string(q.answer(w, new(json.RawMessage(before[i])))), "%s %v", q.endpoint, q.fields)
 	}
 }
 
-func (q question) answer(w *world, expected *string) string {
+func (q question) answer(w *world, expected *json.RawMessage) json.RawMessage {
 	if q.endpoint == "export" {
 		return q.ask(w) // It has no timeout.
 	}
-	return harness.Unstalled(w, w.admin, expected, func() string { return q.ask(w) })
+	return harness.Unstalled(w, w.admin, expected, func() json.RawMessage { return q.ask(w) })
 }
 
 // ask leaves out what is different each time: snapshots, times, an estimate's random sample, and the order of an export.
-func (q question) ask(w *world) string {
+func (q question) ask(w *world) json.RawMessage {
 	var body []byte
 	harness.Eventually(w, "the caller's share to allow a request", func(ctx context.Context) (err error) {
 		body, err = q.caller.JSON(ctx, http.MethodPost, "/api/v1/"+q.endpoint, q.fields)
@@ -115,5 +115,5 @@ func (q question) ask(w *world) string {
 	}
 	kept, err := json.Marshal(last)
 	require.NoError(w, err)
-	return string(kept)
+	return kept
 }

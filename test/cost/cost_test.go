@@ -112,15 +112,19 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	for _, query := range queries {
 		before[query] = ask(query, nil)
 	}
+	requireSameAnswers := func() {
+		for query, expected := range before {
+			for range 5 {
+				require.Equal(t, expected, ask(query, &expected), query)
+			}
+		}
+	}
+	requireSameAnswers()
 	push(t, c.Admin, "closed/repo", false, 200_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprintf("hidden/%d.go", i), Content: "secretword\n" + babble(random, "abcdefghijklmnopqrstuvwxyz     \n", 100)}
 	})
 	awaitIndexed(t, c.Admin)
-	for query, expected := range before {
-		for range 5 {
-			require.Equal(t, expected, ask(query, &expected), query)
-		}
-	}
+	requireSameAnswers()
 	harness.RequireLittleWork(t, c.Admin, 5*time.Millisecond)
 }
 

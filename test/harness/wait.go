@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -47,9 +48,12 @@ const leastWork = 200 * time.Millisecond
 // StalledTries bounds how often a test asks for an answer that a stalled machine may have changed. The last one stands.
 const StalledTries = 5
 
+// cutShort matches what an answer says when the clock has ended its work.
+var cutShort = regexp.MustCompile(`"budget"|"shards_missing"|"exact":false`)
+
 // Unstalled returns an answer that a stalled machine hasn't changed: one that came before the clock could stop a
 // shard, or else the expected one. So it asks again only after an answer that was both late and unexpected.
-// Even then, the work that searches have counted must show that the machine was slow, and not a search.
+// Even then, the answer must say that it was cut short, and the work that searches have counted must show that the machine was slow.
 // Where nothing is expected yet, expected is nil.
 func Unstalled[Answer any](t testing.TB, admin *contract.Client, expected *Answer, ask func() Answer) (answer Answer) {
 	t.Helper()
@@ -61,6 +65,11 @@ func Unstalled[Answer any](t testing.TB, admin *contract.Client, expected *Answe
 			break
 		}
 		t.Logf("asking again: after %v the answer was %+v", took, answer)
+		if expected != nil {
+			text, err := json.Marshal(answer)
+			require.NoError(t, err)
+			require.Regexp(t, cutShort, string(text), "the clock doesn't explain the difference from %+v", *expected)
+		}
 		RequireLittleWork(t, admin, leastWork*3/4)
 	}
 	return answer
