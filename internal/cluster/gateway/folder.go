@@ -45,7 +45,7 @@ func (s *Server) folder(c *call) error {
 			return err
 		}
 		ticket.Settle(time.Duration(out.Size()-before) * cost.AnswerByte)
-		if !more || out.entries == limits.FolderEntries {
+		if !more || out.isFull() {
 			return out.end(more)
 		}
 		last = &children[len(children)-1]
@@ -114,6 +114,11 @@ func (s *folderStream) encodeUpTo(v any, ending string) error {
 	err := api.Encode(text, v)
 	s.b = bytes.TrimSuffix(text.Bytes(), []byte(ending))
 	return err
+}
+
+// isFull ends a tool call's list sooner, since that is held whole, to show 60 kB.
+func (s *folderStream) isFull() bool {
+	return s.entries == limits.FolderEntries || s.c.outer != nil && s.Size() >= 2*toolPageBytes
 }
 
 func (s *folderStream) end(truncated bool) error {
