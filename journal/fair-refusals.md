@@ -21,7 +21,7 @@ The first two were reasoned about, and not built.
 - Hits count by the latter half of the work too, so early ones that have stopped coming promise nothing. A trial never needs over half of the limit.
 - A shard gives two estimates of the rest. The likely one sizes the next round. The least leaves out the building of a DFA whose states will end, and counts the sample's costliest file once. Only the least refuses, until the limit has really been spent.
 - A DFA's states will end if it has never been full, and has at most four for each instruction. At first we asked only the former. Sixteen exponential DFAs hadn't filled after 4 ms, and so passed for one-off costs.
-- A machine that is busy may not do a third of the limit in time: ours did 0.33 to 0.5 s of counted work in 0.8 s on two cores. When time or room in the queue runs out, the earlier trial is enough, up to an eighth. We first asked for an estimate of eight times the limit too, and a query of 2.4 times then ended with `budget` on a busy machine.
+- A machine that is busy may not do a third of the limit in time: ours did 0.33 to 0.5 s of counted work in 0.8 s on two cores. When time or room in the queue runs out, half of the earlier trial is enough, up to an eighth. We first asked for an estimate of eight times the limit too, and a query of 2.4 times then ended with `budget` on a busy machine.
 - A first round stops after 50 ms of work that isn't charged, as it would at the clock. The search then goes on behind others, on several cores.
 
 ## What it costs
@@ -31,6 +31,6 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 ## What remains
 
 - A page that takes between a third of the limit and all of it is refused if its hits all come after that third.
-- So is a cheaper one, if the cluster is too busy to reach its hits in time.
+- So is a cheaper one whose hits are rare, if the cluster is [too busy](bug-refusals-followed-the-clock.md) to reach them in time.
 - A sample of shards can miss a page's hits if there are no others.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.

@@ -106,6 +106,7 @@ func (p Progress) SeemsHopeless(limit time.Duration) bool {
 }
 
 // IsHopeless is Decide for a search that can't go on, for lack of time or room.
+// Half a trial still shows, 19 times in 20, that a page whose hits come at random needs over surelyAnswered.
 func (p Progress) IsHopeless(limit time.Duration) bool {
-	return p.SeemsHopeless(limit) && p.Spent >= min(p.trial(limit), scale(limit, lateTrial))
+	return p.SeemsHopeless(limit) && p.Spent >= min(p.trial(limit)/2, scale(limit, lateTrial))
 }

@@ -53,7 +53,8 @@ var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk:
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
-var giveRatios = [laneCount]time.Duration{pastAllowance: 32, Staging: 1, Bulk: 2, behind: 32, Merging: 4, Scrubbing: 8}
+// A light caller's search has a deadline, by which it must fill its page or be judged, so it keeps half.
+var giveRatios = [laneCount]time.Duration{pastAllowance: 1, Staging: 1, Bulk: 2, behind: 32, Merging: 4, Scrubbing: 8}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))
@@ -65,9 +66,9 @@ type Scheduler struct {
 
 	mu    sync.Mutex
 	cores int
-	// front counts the requests in front, and frontSeen is when the last began.
-	front     int
-	frontSeen time.Time
+	// front counts the requests in front. lastFronts has the last of those to begin, and the last of another owner.
+	front      int
+	lastFronts [2]frontRequest
 	// running holds the turns that have a core.
 	running, waiting []*Turn
 	lanes            [laneCount]lane
@@ -79,6 +80,11 @@ type Scheduler struct {
 	periodEnds  time.Time
 	// reviewing says that review will be called.
 	reviewing bool
+}
+
+type frontRequest struct {
+	owner uint64
+	began time.Time
 }
 
 // As in fair queuing, the virtual time of a lane or an owner grows by the time that its turns take, and the least goes first.
@@ -156,9 +162,22 @@ func (s *Scheduler) account(t *Turn, took time.Duration) {
 	}
 }
 
+// noteFront remembers a request that begins in front.
+func (s *Scheduler) noteFront(request frontRequest) {
+	if request.owner != s.lastFronts[0].owner {
+		s.lastFronts[1] = s.lastFronts[0]
+	}
+	s.lastFronts[0] = request
+}
+
 // shouldStepAside reports whether that may help a request in front, and the turn can afford it. It gives way to every program on the machine.
+// Each search begins in front, so a light caller's own requests are no sign that another will come.
 func (s *Scheduler) shouldStepAside(t *Turn, now time.Time) bool {
-	return s.owed <= 0 && now.Sub(s.frontSeen) < frontMemory && s.lanes[t.lane].timeToGive > 0
+	last := s.lastFronts[0]
+	if t.lane == pastAllowance && last.owner == t.job.Owner {
+		last = s.lastFronts[1]
+	}
+	return s.owed <= 0 && now.Sub(last.began) < frontMemory && s.lanes[t.lane].timeToGive > 0
 }
 
 // freeCores returns how many more turns may run. It is negative if some must give way.

@@ -120,6 +120,20 @@ func TestStagingKeepsUpBesideAProgramThatHoldsEveryCoreItIsGiven(t *testing.T) {
 	})
 }
 
+func TestALongSearchKeepsItsCoreBesideAProgramThatHoldsEveryCoreItIsGiven(t *testing.T) {
+	for othersSearch, kept := range map[bool]float64{false: 1, true: 0.5} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			s.stepAside = func() { time.Sleep(3 * time.Millisecond) }
+			if othersSearch {
+				s.Begin(t.Context(), search).End()
+			}
+			long := request(Job{Owner: 1, Allowance: 4 * time.Millisecond})
+			require.InDelta(t, kept, compete(t, s, frontMemory, long)[0], 0.05)
+		})
+	}
+}
+
 func TestALongJobOfUpkeepEndsThoughShortOnesFillTheCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newForTest(1)

@@ -55,7 +55,7 @@ func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.front++
-	s.frontSeen = now
+	s.noteFront(frontRequest{job.Owner, now})
 	return t
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // barren is a world whose scans find nothing, and whose trials expect each shard to take so long.
@@ -210,7 +211,9 @@ type fruitless struct {
 	uncharged time.Duration
 	// slowness is how many times its count the work takes.
 	slowness time.Duration
-	rounds   []*wire.SearchRequest
+	// hitsFollow says that most files match, but none of those that the scans reach in order of rank.
+	hitsFollow bool
+	rounds     []*wire.SearchRequest
 }
 
 func newFruitless(shards uint32, each time.Duration, down ...uint32) *fruitless {
@@ -238,9 +241,13 @@ func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout
 		if inTime := time.Duration(req.BudgetMs) * time.Millisecond / f.slowness; req.BudgetMs > 0 && inTime < done {
 			done, work.RemainingUs = inTime, 0
 		}
-		f.left[shard] -= done
 		work.MatchSteps = uint64(done)
-		scan := &wire.SearchResponse{Answered: []uint32{shard}, Work: work, OutOfBudget: f.left[shard] > 0}
+		scan := &wire.SearchResponse{Answered: []uint32{shard}, Work: work, OutOfBudget: f.left[shard] > done}
+		if !req.Unranked {
+			f.left[shard] -= done
+		} else if f.hitsFollow {
+			scan.Hits = []*wire.Hit{{}}
+		}
 		found.Answered, found.Scans, took = append(found.Answered, shard), append(found.Scans, scan), max(took, done*f.slowness)
 		found.Work.Add(work)
 	}
@@ -281,6 +288,37 @@ func TestAHopelessSearchIsRefusedOnAMachineTooBusyToProveIt(t *testing.T) {
 		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
 		require.Less(t, 40*time.Second-shards.left[0]-shards.left[1], time.Second/3)
 	})
+}
+
+func TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns(t *testing.T) {
+	knownbug.Expect(t, "on cores too busy for its trial, a query that is too broad is cut short and not refused")
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		shards := newFruitless(2, 20*time.Second)
+		shards.slowness = 100
+		_, err = shards.ask(t)
+	})
+	require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
+}
+
+func TestShardsThatAreLateKeepTheirPartOfAnEstimate(t *testing.T) {
+	p := &page{job: &job{}, driver: &driver{}, frontier: newFrontier(50, []uint32{0, 1}, nil)}
+	p.progress(&fanout.Found{Work: &wire.Work{RemainingUs: 2_000_000}})
+	p.gaps.outOfBudget = true
+	require.Equal(t, 2*time.Second, p.progress(&fanout.Found{Work: &wire.Work{RemainingUs: 1_000_000}}).Remaining)
+}
+
+func TestTheClockGetsNoSearchRefusedWhoseHitsRankLate(t *testing.T) {
+	for _, slowness := range []time.Duration{6, 12, 24, 48} {
+		synctest.Test(t, func(t *testing.T) {
+			shards := newFruitless(2, 20*time.Second)
+			shards.slowness, shards.hitsFollow = slowness, true
+			resp, err := shards.ask(t)
+			require.NoError(t, err, "at a %dth of the speed", slowness)
+			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons)
+			require.Less(t, 40*time.Second-shards.left[0]-shards.left[1], time.Second/3)
+		})
+	}
 }
 
 func TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds(t *testing.T) {

@@ -108,9 +108,10 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 			now.Halfway = mark
 		}
 	}
-	// A scan that the clock stops has no time to estimate the rest.
+	// A scan that the clock stops has no time to estimate the rest, and a late one's estimate doesn't arrive.
 	lacksEstimate := func(scan *wire.SearchResponse) bool { return scan.OutOfBudget && scan.Work.GetRemainingUs() == 0 }
-	if earlier := p.last.Remaining - (now.Spent - p.last.Spent); earlier > now.Remaining && slices.ContainsFunc(found.Scans, lacksEstimate) {
+	stoppedByClock := p.gaps.outOfBudget || slices.ContainsFunc(found.Scans, lacksEstimate)
+	if earlier := p.last.Remaining - (now.Spent - p.last.Spent); earlier > now.Remaining && stoppedByClock {
 		now.Remaining, now.Doubtful = earlier, min(earlier, p.last.Doubtful)
 	}
 	p.marks, p.last = append(p.marks, cost.Mark{Spent: now.Spent, Hits: now.Hits}), now
@@ -158,14 +159,28 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 // refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
 func (p *page) refuseIfHopeless(err error) error {
 	cutShort := errors.Is(err, admit.ErrOverloaded) || err == nil && p.gaps.outOfBudget
-	limit := p.affordable()
-	if p.hadOvertime {
-		limit /= 2 // Half a trial with no hit still shows, 19 times in 20, that the page needs over a third of the limit.
-	}
-	if cutShort && p.last.IsHopeless(limit) {
+	if cutShort && p.last.IsHopeless(p.affordable()) && p.hitsAreRare() {
 		return p.errTooBroad(p.last)
 	}
 	return err
+}
+
+// hitsAreRare reports whether an allowance finds no hit among candidates in order of id, which are a fair sample of all.
+// The files that a search reads before the clock stops it are none: the hits may begin just after them.
+func (p *page) hitsAreRare() bool {
+	var live []uint32
+	for _, s := range p.scans {
+		if s.stopped && !s.done && len(live) < sampleShards {
+			live = append(live, s.shard)
+		}
+	}
+	if len(live) == 0 || p.reserve(admit.Need{Work: cost.Allowance}) != nil {
+		return false
+	}
+	req := &wire.SearchRequest{Shards: live, Unranked: true, Limit: 1, BudgetUs: uint64(cost.Allowance.Microseconds())}
+	found, _, _ := p.scan(p.driver, inSample, req) // Those that have answered are a sample too.
+	hasHit := func(scan *wire.SearchResponse) bool { return len(scan.Hits) > 0 }
+	return cost.Charged(found.Work) >= cost.Allowance/2 && !slices.ContainsFunc(found.Scans, hasHit)
 }
 
 // needFor returns what a round reserves in the queue. A brief one stays in the

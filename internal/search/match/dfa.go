@@ -26,6 +26,8 @@ const (
 	stateOverhead = 64
 	// visitWork is the cost of following one instruction, in the meter's units.
 	visitWork = 8
+	// transitionWork is what computing a transition takes besides: finding its state in the map, or adding it.
+	transitionWork = 64
 )
 
 // dfa is built lazily, as text needs it. It serves one goroutine at a time.
@@ -127,6 +129,7 @@ func (d *dfa) compute(row, column uint32, work *meter) uint32 {
 	d.next = append(d.next[:0], byte(d.prog.contextAfter(r)))
 	var entry uint32
 	before := work.spent
+	work.spent += transitionWork
 	matched := d.advance(state, r, work)
 	d.building += work.spent - before
 	if matched {

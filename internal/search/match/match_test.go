@@ -197,3 +197,14 @@ func TestMatchPath(t *testing.T) {
 		}
 	}
 }
+
+func TestADFAThatKeepsBuildingStatesCountsEach(t *testing.T) {
+	random, text := rand.New(rand.NewPCG(1, 1)), make([]byte, 100_000)
+	for i := range text {
+		text[i] = "ab"[random.IntN(2)]
+	}
+	// Nearly every byte leads to a new state, of about ten threads.
+	total := 0
+	_, rest, _ := compile(t, `/a[ab]{18}[^ab]/`)[0].MatchYield(text, func() error { total += StepsPerYield; return nil })
+	require.Greater(t, (total+rest)/len(text), 10*visitWork+transitionWork)
+}
