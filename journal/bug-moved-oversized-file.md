@@ -11,6 +11,6 @@ it is empty, and its id isn't the empty file's. So a move that an earlier releas
 
 **Tests.** `TestALookupFindsNoContentForAnOversizedFile`, `TestAnOversizedFileThatWasMovedByItsIDStaysOversized`, `TestAnOversizedFilesIDNamesNoContentInItsOwnPush`, and the API's case for oversized files.
 
-**Cost.** A client moves such a file with `"oversized": true`, as `spur push` always did. For a file that was moved under an earlier release, `GET file` answers 503 until it is pushed again.
+**Cost.** A client moves such a file with `"oversized": true`, as `spur push` always did.
 
 It was timed against 688d9fc with other fixes, in [the row for f1c7d51](cost-of-the-fixes.md).

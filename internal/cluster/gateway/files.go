@@ -148,6 +148,9 @@ func (v *view) nameCommit(header http.Header) {
 // sendPiece writes the next piece of a file's text. A text of one piece goes with its length.
 func (v *view) sendPiece(c *call, piece *wire.Found) error {
 	const textType = "text/plain; charset=utf-8"
+	if piece.Oversized { // The tree doesn't know of one that an earlier release let a push move by its id.
+		return v.errOversized()
+	}
 	if piece.Binary {
 		return api.Errorf(api.CodeInvalidRequest, readElsewhere, "%.200q is a binary file, and has no text", v.path)
 	}
@@ -170,6 +173,10 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 
 const readElsewhere = "Read it on the code host. Spur finds it by path only."
 
+func (v *view) errOversized() error {
+	return api.Errorf(api.CodeTooLarge, readElsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
+}
+
 func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
@@ -185,7 +192,7 @@ func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
 	case !ok:
 		return blob.ID{}, v.lacks("file")
 	case entry.Oversized:
-		return blob.ID{}, api.Errorf(api.CodeTooLarge, readElsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
+		return blob.ID{}, v.errOversized()
 	}
 	return entry.Blob, nil
 }

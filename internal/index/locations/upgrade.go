@@ -17,13 +17,13 @@ const magicV1, magicV2, magicV3 = "SPURLOC\x01", "SPURLOC\x02", "SPURLOC\x03"
 func (r *Run) Outdated() bool { return r.earlierVersion != 0 }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
-// that in the run's order, for each event whose class may have changed. The result is stored as for Build.
+// that in the run's order, for each event but the tombstones. The result is stored as for Build.
 func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event)) (*Run, error) {
 	room := capacity{r.Blobs(), len(r.groups), r.Len(), len(r.paths)}
 	return build(ctx, base, room, func(b *builder) error {
 		for e := range r.Events() {
 			isTombstone := e.Word == 0
-			if !isTombstone && r.mayClassifyOtherwise(&e) {
+			if !isTombstone {
 				classify(&e)
 			}
 			b.add(&e)
@@ -32,7 +32,8 @@ func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Eve
 	})
 }
 
-func (r *Run) mayClassifyOtherwise(e *Event) bool {
+// MayClassifyOtherwise reports whether the rules for an event's path have changed since the run was written.
+func (r *Run) MayClassifyOtherwise(e *Event) bool {
 	return r.earlierVersion == 1 || r.earlierVersion == 2 && linguist.VendoredByText(e.Path) || linguist.MayBeByTokens(e.Path, e.Class.Language)
 }
 

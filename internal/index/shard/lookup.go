@@ -28,8 +28,8 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 }
 
 // Lookup returns the wanted blobs that have a location here that is live at the request's
-// epoch, whoever may read it. A blob that is only staged has none, and the id of an oversized file
-// is never found, since it has no content to read or to reuse. If the request asks for texts, texts reads them.
+// epoch, whoever may read it. A blob that is only staged has none. If the request asks for texts, texts reads
+// them. If not, the id of an oversized file is never found, since it has no content to reuse.
 func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan.TextReader) (found []*wire.Found, err error) {
 	err = s.read(req.Epoch, func(snap snapshot) error {
 		var spans locations.Spans
@@ -50,10 +50,11 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 			}
 			c := snap.contents[index]
 			info := c.Info(doc)
-			if isStandIn(info) {
+			if isStandIn(info) && !req.Text {
 				continue
 			}
 			one := &wire.Found{Blob: want.Blob, Binary: info.Flags&segment.Binary != 0, Lossy: info.Flags&segment.Lossy != 0}
+			one.Oversized = isStandIn(info)
 			if req.Text {
 				one.Text, one.More, err = texts.Piece(ctx, c.Segment, doc, want, cmp.Or(int(req.MaxBytes), math.MaxInt))
 			}

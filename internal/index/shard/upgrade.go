@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
 )
@@ -38,6 +39,10 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	defer func() { file.free() }()
 	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
+		// Earlier releases took an oversized file for an empty one, if it had been moved by its id.
+		if !old.MayClassifyOtherwise(e) && !s.current.hasStandIn(e.Blob) {
+			return
+		}
 		if file.v == nil || file.id != e.Blob {
 			file.free()
 			file = newClassifier(s.current, e.Blob)
@@ -60,4 +65,9 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	}
 	s.install(contents, runs, nil)
 	return nil
+}
+
+func (v *version) hasStandIn(id blob.ID) bool {
+	index, doc, ok := v.Find(id)
+	return ok && isStandIn(v.contents[index].Info(doc))
 }
