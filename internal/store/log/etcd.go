@@ -54,8 +54,24 @@ func (l *Etcd) Head(ctx context.Context) (Position, error) {
 	return head, err
 }
 
-// Anchor returns the newest anchor. Only its reader can check it, so a majority must give the same.
+// Anchor returns the newest anchor. Its reader gets the entries up to its checkpoint, so they are witnessed first.
 func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
+	anchor, err := l.agreedAnchor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	head, err := l.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := l.witness(ctx, head); err != nil {
+		return nil, err
+	}
+	return anchor, nil
+}
+
+// agreedAnchor asks until a majority has given the same anchor, since only its reader can check it.
+func (l *Etcd) agreedAnchor(ctx context.Context) ([]byte, error) {
 	anchors := newVotes(len(l.members))
 	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (anchor []byte, _ error) {
 		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: anchorKey})

@@ -47,7 +47,7 @@ type Entry struct {
 type Log interface {
 	// Head is linearizable: it covers every Append that returned before it began.
 	Head(ctx context.Context) (Position, error)
-	// Seen covers every entry that an Append or a Follow of any client had handed out before it began.
+	// Seen covers every entry that an Append, a Follow or an Anchor of any client had handed out before it began.
 	// It may be behind Head, but never behind those. It can answer while appends and Head stall.
 	Seen(ctx context.Context) (Position, error)
 	// Append adds an entry if the head is still after. A non-nil anchor replaces

@@ -49,10 +49,9 @@ func (f *front) restart(t *testing.T) {
 	f.witness.Store(witness)
 }
 
-func TestAnyMajorityHasSeenWhatWasHandedOut(t *testing.T) {
+// startFronts also returns a pool that reaches them.
+func startFronts(t *testing.T) (fronts []*front, addrs []string, plain *rpc.Pool) {
 	pool, addr := startEtcd(t)
-	var fronts []*front
-	var addrs []string
 	for i := range 3 {
 		f := &front{real: pb.NewKVClient(pool.Conn(addr)), name: fmt.Sprint(i)}
 		f.restart(t)
@@ -65,8 +64,28 @@ func TestAnyMajorityHasSeenWhatWasHandedOut(t *testing.T) {
 		t.Cleanup(server.Stop)
 		fronts, addrs = append(fronts, f), append(addrs, listener.Addr().String())
 	}
-	plain := rpc.NewPool(nil)
+	plain = rpc.NewPool(nil)
 	t.Cleanup(plain.Close)
+	return fronts, addrs, plain
+}
+
+func TestAnAnchorIsHandedOutOnlyOnceItsEntryIsWitnessed(t *testing.T) {
+	_, addrs, plain := startFronts(t)
+	seed := log.Position{Epoch: 100}.Next([]byte("seed"))
+	// This client tells no witness, like one that is killed as its write lands.
+	require.NoError(t, log.NewEtcd(plain, addrs).Start(t.Context(), seed, []byte("anchor")))
+
+	l := log.NewWitnessedEtcd(plain, addrs)
+	anchor, err := l.Anchor(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "anchor", string(anchor))
+	seen, err := l.Seen(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, seed.Position, seen)
+}
+
+func TestAnyMajorityHasSeenWhatWasHandedOut(t *testing.T) {
+	fronts, addrs, plain := startFronts(t)
 	l := log.NewWitnessedEtcd(plain, addrs)
 	requireSeen := func(want log.Entry) {
 		t.Helper()
