@@ -228,10 +228,10 @@ func TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt(t *testing.T) {
 		{"def is_set?(x)", `symbol:/set\?$/ "?(x"`, "is_set?", "?(x"},
 		{"def is_set?(x)", `symbol:/^is_/ "?(x"`, "is_set?", "?(x"},
 	} {
-		s := newStub(t, `{"results": [{"language": "Ruby", "locations": [{"repo": "o/r", "path": "a"}],
+		s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a.rb"}],
 			"lines": [{"number": 1, "text": "`+c.text+`", "definition": true, "ranges": [[4, 13]]}]}]}`)
 		stdout, _, _ := run(t, "search", "--server", s.url, "-o", c.terms)
-		require.Equal(t, "o/r/a:1:"+c.name+"\no/r/a:1:"+c.other+"\n", stdout, c.terms)
+		require.Equal(t, "o/r/a.rb:1:"+c.name+"\no/r/a.rb:1:"+c.other+"\n", stdout, c.terms)
 	}
 }
 

@@ -153,7 +153,7 @@ func (p *printer) rows(name string, result api.Result) {
 		if p.hasContext() && last > 0 && row.Number > last+1 {
 			fmt.Fprint(p, "--\n")
 		}
-		for _, text := range p.texts(row.Line, result.Language) {
+		for _, text := range p.texts(row.Line, result.Locations[0].Path) {
 			if name != "" {
 				fmt.Fprint(p, name+row.Separator())
 			}
@@ -175,12 +175,12 @@ func (p *printer) trimContext(lines []api.Line) []api.Line {
 }
 
 // texts returns what is printed of a line: all of it, or each match that isn't empty.
-func (p *printer) texts(line api.Line, language string) []string {
+func (p *printer) texts(line api.Line, path string) []string {
 	if !p.onlyMatching {
 		return []string{p.marked(line)}
 	}
 	p.lostMatches = p.lostMatches || line.Truncated
-	found := matchesIn(p.finders, line, language)
+	found := matchesIn(p.finders, line, path)
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {

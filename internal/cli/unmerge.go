@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -14,8 +15,8 @@ import (
 // usualName is what a definition's name looks like, unless it is an operator's or the like.
 const usualName = `[\pL\pM\pN_$]+`
 
-// finder returns the matches of one term in a line of a language.
-type finder func(line api.Line, language string) [][2]int
+// finder returns the matches of one term in a line of the file at a path.
+type finder func(line api.Line, path string) [][2]int
 
 // findersOf returns a finder for each term whose matches an answer marks. The server reports an invalid query.
 func findersOf(written string) (finders []finder) {
@@ -54,13 +55,15 @@ func nameFinder(term query.Term) finder {
 			names = exact
 		}
 	}
-	return func(line api.Line, language string) (found [][2]int) {
+	return func(line api.Line, path string) (found [][2]int) {
 		if !line.Definition {
 			return nil
 		}
 		// The grammar knows names with punctuation, but misses a definition that takes more than this line.
 		candidates := names.FindAllStringIndex(line.Text, -1)
-		for _, defined := range symbols.Find(symbols.GrammarOf(language), []byte(line.Text), nil) {
+		text := []byte(line.Text)
+		language := linguist.NewFile(text).Classify(path).Language // An export's results name none.
+		for _, defined := range symbols.Find(symbols.GrammarOf(language), text, nil) {
 			candidates = append(candidates, []int{defined.Start, defined.End})
 		}
 		for _, at := range candidates {
@@ -73,12 +76,12 @@ func nameFinder(term query.Term) finder {
 }
 
 // matchesIn returns the matches of all terms by their start, and the longest first. One term's are never merged, so it then needn't look.
-func matchesIn(finders []finder, line api.Line, language string) (found [][2]int) {
+func matchesIn(finders []finder, line api.Line, path string) (found [][2]int) {
 	if len(finders) < 2 {
 		return nil
 	}
 	for _, find := range finders {
-		found = append(found, find(line, language)...)
+		found = append(found, find(line, path)...)
 	}
 	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
 	return found
