@@ -222,11 +222,28 @@ paths:
       operationId: deleteRepo
       summary: Delete a repository
       security: [{admin: []}]
-      parameters: *preconditions
+      parameters:
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/If-None-Match"
+        - {name: forget, in: query, description: Leave it out of former-names., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: It holds for every request that begins afterwards.
           content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/former-names:
+    get:
+      operationId: listFormerNames
+      summary: The names that repositories with a source have lost, by a rename or a deletion
+      security: [{admin: []}, {push: []}]
+      parameters:
+        - {name: name, in: query, description: Only this name. A token that can only push must give one of its owners'., schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page, which may be short or empty.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FormerNameList"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/teams:
@@ -760,6 +777,21 @@ components:
       type: object
       required: [deleted]
       properties: {deleted: {type: string, description: "The name, as the request gave it."}}
+    FormerName:
+      type: object
+      required: [name, source, commit, deleted]
+      properties:
+        name: {type: string}
+        source: {type: string, description: What it had when it lost the name.}
+        commit: {type: string, description: Its acknowledged commit then.}
+        deleted: {type: boolean}
+        current_name: {type: string, description: "Absent after a deletion, and if the caller's token can't push there."}
+    FormerNameList:
+      type: object
+      required: [names, cursor]
+      properties:
+        names: {type: array, items: {$ref: "#/components/schemas/FormerName"}}
+        cursor: {type: string, description: Empty on the last page.}
     RepoList:
       type: object
       required: [repos, cursor]

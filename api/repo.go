@@ -69,6 +69,24 @@ type RepoList struct {
 	Cursor string `json:"cursor"`
 }
 
+// FormerName is a name that a repository with a source has lost, by a rename or a deletion.
+type FormerName struct {
+	// Name, Source and Commit are what it had then.
+	Name    string `json:"name"`
+	Source  string `json:"source"`
+	Commit  string `json:"commit"`
+	Deleted bool   `json:"deleted"`
+	// CurrentName is empty after a deletion, and if the caller's token can't push there.
+	CurrentName string `json:"current_name,omitempty"`
+}
+
+// FormerNameList is the answer of GET /api/v1/former-names[?name=&cursor=].
+type FormerNameList struct {
+	Names []FormerName `json:"names"`
+	// Cursor is empty on the last page.
+	Cursor string `json:"cursor"`
+}
+
 // The types of a TreeEntry.
 const (
 	EntryFile   = "file"

@@ -21,6 +21,12 @@ func (c *Client) Repos(ctx context.Context) iter.Seq2[api.Repo, error] {
 	return pages(ctx, c, "repos", url.Values{}, func(page *api.RepoList) ([]api.Repo, string) { return page.Repos, page.Cursor })
 }
 
+// FormerNames yields the names that repositories with a source have lost: all, or unless it is empty, only that one. It ends after an error.
+func (c *Client) FormerNames(ctx context.Context, name string) iter.Seq2[api.FormerName, error] {
+	split := func(page *api.FormerNameList) ([]api.FormerName, string) { return page.Names, page.Cursor }
+	return pages(ctx, c, "former-names", url.Values{"name": {name}}, split)
+}
+
 // pages yields the items of a list. split returns a page's items and its cursor.
 func pages[Page, Item any](ctx context.Context, c *Client, path string, query url.Values, split func(*Page) ([]Item, string)) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 
 	"github.com/spur-search/spur/api"
 )
@@ -29,6 +30,12 @@ func (c *Client) PatchRepoAt(ctx context.Context, name, version string, patch ap
 // DeleteRepoAt is DeleteRepo, if the repository's settings are at this version.
 func (c *Client) DeleteRepoAt(ctx context.Context, name, version string) error {
 	return do[api.Deletion](ctx, c, request{method: http.MethodDelete, path: "repos/" + name, header: ifMatch(version)}, nil)
+}
+
+// ForgetRepoAt is DeleteRepoAt, and leaves nothing in FormerNames.
+func (c *Client) ForgetRepoAt(ctx context.Context, name, version string) error {
+	req := request{method: http.MethodDelete, path: "repos/" + name, query: url.Values{"forget": {"true"}}, header: ifMatch(version)}
+	return do[api.Deletion](ctx, c, req, nil)
 }
 
 // Team returns a team's members and its version.

@@ -7,8 +7,8 @@
 **Cause.** Only the records had a remote's URL. A line's name was taken for a wish to rename. A departed record didn't follow a rename.
 
 **Fix.** The server's `source` gives the place, which is tried by https and then by http. A line with no record keeps the repository that its URL has. A departed record follows its repository.
-Not fixed: one that the admin deleted comes back public. The server keeps no trace of it, and calling everything private after a loss would break `--public` in each container with no volume.
+One that the admin had deleted came back public too, which has [its own page](bug-deleted-repository-came-back-public.md).
 
-**Tests.** `TestARemoteWhoseURLIsNotRecordedStillTurnsPrivate`, `TestANamedLineFollowsARenameWithoutItsRecord`, `TestWhatIsRenamedWhileAwayReturnsUnderOneName`. `TestWhatTheAdminDeletedStaysPrivateWithoutItsRecord` is expected to fail.
+**Tests.** `TestARemoteWhoseURLIsNotRecordedStillTurnsPrivate`, `TestANamedLineFollowsARenameWithoutItsRecord`, `TestWhatIsRenamedWhileAwayReturnsUnderOneName`.
 
 **Cost.** In those states, a public repository that was reached by ssh may turn private. A line whose name changes while the records are lost keeps the old one, with a warning.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestARenamedRepositoryIsFollowed`, `TestAFolderFindsItsRepositoryUnderAnyName`.
 
-**Cost.** A `spur push` that meets a new folder lists the server once. A token that can only push can't, so its hook needs `spur.repo` after a rename.
+**Cost.** A `spur push` that meets a new folder lists the server once. A token that can only push can't, and needed [another fix](bug-hook-made-a-second-repository.md).

@@ -1411,6 +1411,113 @@ func (x *GetTeamResponse) GetTeam() *SetTeam {
 	return nil
 }
 
+type ListFormerNamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it isn't empty, only the rows of this name are listed.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The last of the page before.
+	After         []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFormerNamesRequest) Reset() {
+	*x = ListFormerNamesRequest{}
+	mi := &file_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFormerNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFormerNamesRequest) ProtoMessage() {}
+
+func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListFormerNamesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListFormerNamesRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type ListFormerNamesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []*FormerName          `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Empty on the last page.
+	Last          []byte `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFormerNamesResponse) Reset() {
+	*x = ListFormerNamesResponse{}
+	mi := &file_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFormerNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFormerNamesResponse) ProtoMessage() {}
+
+func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListFormerNamesResponse) GetNames() []*FormerName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListFormerNamesResponse) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 type ListTeamsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -1420,7 +1527,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1539,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1552,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -1465,7 +1572,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1584,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1597,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -1518,7 +1625,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1637,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1650,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -1571,7 +1678,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1690,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1703,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -1625,7 +1732,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1744,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1757,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -1686,7 +1793,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1805,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1818,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -1739,7 +1846,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1858,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1871,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -1794,7 +1901,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1913,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1926,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1853,7 +1960,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1972,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1985,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1902,7 +2009,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2021,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2034,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1969,7 +2076,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2088,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2101,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -2020,7 +2127,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2139,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2152,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Scrubber) GetName() string {
@@ -2069,7 +2176,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2188,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2201,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -2152,7 +2259,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2271,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2284,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -2266,7 +2373,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2385,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2398,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ObjectName) GetName() string {
@@ -2309,7 +2416,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2428,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2441,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -2356,7 +2463,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2475,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2488,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -2445,7 +2552,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2564,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2577,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -2505,7 +2612,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2624,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2637,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2557,7 +2664,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2676,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2689,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2603,7 +2710,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2722,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2735,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -2655,7 +2762,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2774,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2787,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -2705,7 +2812,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2824,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2837,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2792,7 +2899,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2911,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2924,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -2913,7 +3020,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3032,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3045,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -2988,7 +3095,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3107,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3120,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -3047,7 +3154,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3166,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3179,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -3116,7 +3223,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3235,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3248,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -3314,7 +3421,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3433,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3446,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -3381,7 +3488,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3500,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3513,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -3434,7 +3541,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3553,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3566,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -3496,7 +3603,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3615,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3628,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3567,7 +3674,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3686,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3699,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3757,7 +3864,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
-	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"(\n" +
+	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"B\n" +
+	"\x16ListFormerNamesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"U\n" +
+	"\x17ListFormerNamesResponse\x12&\n" +
+	"\x05names\x18\x01 \x03(\v2\x10.spur.FormerNameR\x05names\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\fR\x04last\"(\n" +
 	"\x10ListTeamsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"=\n" +
 	"\x11ListTeamsResponse\x12\x14\n" +
@@ -3945,8 +4058,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xe4\n" +
-	"\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xb4\v\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -3954,7 +4066,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x12E\n" +
 	"\fListReadable\x12\x19.spur.ListReadableRequest\x1a\x1a.spur.ListReadableResponse\x126\n" +
 	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x12<\n" +
-	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12?\n" +
+	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12N\n" +
+	"\x0fListFormerNames\x12\x1c.spur.ListFormerNamesRequest\x1a\x1d.spur.ListFormerNamesResponse\x12?\n" +
 	"\n" +
 	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
@@ -3997,183 +4110,189 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_cluster_proto_goTypes = []any{
-	(*RunBytes)(nil),               // 0: spur.RunBytes
-	(*Empty)(nil),                  // 1: spur.Empty
-	(*Credentials)(nil),            // 2: spur.Credentials
-	(*BeginRequest)(nil),           // 3: spur.BeginRequest
-	(*BeginResponse)(nil),          // 4: spur.BeginResponse
-	(*Lag)(nil),                    // 5: spur.Lag
-	(*Behind)(nil),                 // 6: spur.Behind
-	(*RepoName)(nil),               // 7: spur.RepoName
-	(*DescribeRequest)(nil),        // 8: spur.DescribeRequest
-	(*DescribeResponse)(nil),       // 9: spur.DescribeResponse
-	(*GetRepoRequest)(nil),         // 10: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),        // 11: spur.GetRepoResponse
-	(*ListReposRequest)(nil),       // 12: spur.ListReposRequest
-	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
-	(*ListReadableRequest)(nil),    // 14: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),   // 15: spur.ListReadableResponse
-	(*GetTeamRequest)(nil),         // 16: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),        // 17: spur.GetTeamResponse
-	(*ListTeamsRequest)(nil),       // 18: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),      // 19: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),      // 20: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 21: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),       // 22: spur.AwaitPushRequest
-	(*PushShards)(nil),             // 23: spur.PushShards
-	(*ShardsHaveResponse)(nil),     // 24: spur.ShardsHaveResponse
-	(*PinRequest)(nil),             // 25: spur.PinRequest
-	(*GetMapRequest)(nil),          // 26: spur.GetMapRequest
-	(*Map)(nil),                    // 27: spur.Map
-	(*RepairTreeRequest)(nil),      // 28: spur.RepairTreeRequest
-	(*Scrubber)(nil),               // 29: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),  // 30: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 31: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),             // 32: spur.ObjectName
-	(*GetAccessRequest)(nil),       // 33: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 34: spur.AccessPage
-	(*PastWord)(nil),               // 35: spur.PastWord
-	(*FollowRequest)(nil),          // 36: spur.FollowRequest
-	(*Updates)(nil),                // 37: spur.Updates
-	(*Reports)(nil),                // 38: spur.Reports
-	(*Feeders)(nil),                // 39: spur.Feeders
-	(*NodeReport)(nil),             // 40: spur.NodeReport
-	(*ReplicaReport)(nil),          // 41: spur.ReplicaReport
-	(*Assignment)(nil),             // 42: spur.Assignment
-	(*SlicesRequest)(nil),          // 43: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 44: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 45: spur.ClusterStatus
-	(*PaceRequest)(nil),            // 46: spur.PaceRequest
-	(*PaceResponse)(nil),           // 47: spur.PaceResponse
-	(*CatalogHealth)(nil),          // 48: spur.CatalogHealth
-	(*EtcdMember)(nil),             // 49: spur.EtcdMember
-	(*NodeStatus)(nil),             // 50: spur.NodeStatus
-	nil,                            // 51: spur.ListReposResponse.LagSecondsEntry
-	nil,                            // 52: spur.ListReadableResponse.LagSecondsEntry
-	nil,                            // 53: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 54: spur.Cluster
-	(*View)(nil),                   // 55: spur.View
-	(*Repo)(nil),                   // 56: spur.Repo
-	(*BundleRef)(nil),              // 57: spur.BundleRef
-	(*StoreMarker)(nil),            // 58: spur.StoreMarker
-	(*SetTeam)(nil),                // 59: spur.SetTeam
-	(*AddToken)(nil),               // 60: spur.AddToken
-	(*Node)(nil),                   // 61: spur.Node
-	(*Placement)(nil),              // 62: spur.Placement
-	(*LostPush)(nil),               // 63: spur.LostPush
-	(*Checkpoint)(nil),             // 64: spur.Checkpoint
-	(*Renewal)(nil),                // 65: spur.Renewal
-	(*Update)(nil),                 // 66: spur.Update
-	(*Command)(nil),                // 67: spur.Command
-	(*Run)(nil),                    // 68: spur.Run
-	(*Result)(nil),                 // 69: spur.Result
-	(*Commit)(nil),                 // 70: spur.Commit
+	(*RunBytes)(nil),                // 0: spur.RunBytes
+	(*Empty)(nil),                   // 1: spur.Empty
+	(*Credentials)(nil),             // 2: spur.Credentials
+	(*BeginRequest)(nil),            // 3: spur.BeginRequest
+	(*BeginResponse)(nil),           // 4: spur.BeginResponse
+	(*Lag)(nil),                     // 5: spur.Lag
+	(*Behind)(nil),                  // 6: spur.Behind
+	(*RepoName)(nil),                // 7: spur.RepoName
+	(*DescribeRequest)(nil),         // 8: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 9: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 10: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 11: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 12: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 13: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 14: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 15: spur.ListReadableResponse
+	(*GetTeamRequest)(nil),          // 16: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 17: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 18: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 19: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 20: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 21: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 22: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 23: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 24: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 25: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 26: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 27: spur.PinRequest
+	(*GetMapRequest)(nil),           // 28: spur.GetMapRequest
+	(*Map)(nil),                     // 29: spur.Map
+	(*RepairTreeRequest)(nil),       // 30: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 31: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 32: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 33: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 34: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 35: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 36: spur.AccessPage
+	(*PastWord)(nil),                // 37: spur.PastWord
+	(*FollowRequest)(nil),           // 38: spur.FollowRequest
+	(*Updates)(nil),                 // 39: spur.Updates
+	(*Reports)(nil),                 // 40: spur.Reports
+	(*Feeders)(nil),                 // 41: spur.Feeders
+	(*NodeReport)(nil),              // 42: spur.NodeReport
+	(*ReplicaReport)(nil),           // 43: spur.ReplicaReport
+	(*Assignment)(nil),              // 44: spur.Assignment
+	(*SlicesRequest)(nil),           // 45: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 46: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 47: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 48: spur.PaceRequest
+	(*PaceResponse)(nil),            // 49: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 50: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 51: spur.EtcdMember
+	(*NodeStatus)(nil),              // 52: spur.NodeStatus
+	nil,                             // 53: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 54: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 55: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                 // 56: spur.Cluster
+	(*View)(nil),                    // 57: spur.View
+	(*Repo)(nil),                    // 58: spur.Repo
+	(*BundleRef)(nil),               // 59: spur.BundleRef
+	(*StoreMarker)(nil),             // 60: spur.StoreMarker
+	(*SetTeam)(nil),                 // 61: spur.SetTeam
+	(*FormerName)(nil),              // 62: spur.FormerName
+	(*AddToken)(nil),                // 63: spur.AddToken
+	(*Node)(nil),                    // 64: spur.Node
+	(*Placement)(nil),               // 65: spur.Placement
+	(*LostPush)(nil),                // 66: spur.LostPush
+	(*Checkpoint)(nil),              // 67: spur.Checkpoint
+	(*Renewal)(nil),                 // 68: spur.Renewal
+	(*Update)(nil),                  // 69: spur.Update
+	(*Command)(nil),                 // 70: spur.Command
+	(*Run)(nil),                     // 71: spur.Run
+	(*Result)(nil),                  // 72: spur.Result
+	(*Commit)(nil),                  // 73: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	54, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	55, // 2: spur.BeginResponse.view:type_name -> spur.View
+	56, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	57, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	54, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	56, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	57, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	58, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	56, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
-	51, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	56, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	58, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	59, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	60, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	58, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
+	53, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	2,  // 14: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	56, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	52, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	59, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	60, // 18: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	23, // 19: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	54, // 20: spur.Map.cluster:type_name -> spur.Cluster
-	61, // 21: spur.Map.nodes:type_name -> spur.Node
-	62, // 22: spur.Map.placements:type_name -> spur.Placement
-	63, // 23: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	64, // 24: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	65, // 25: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	58, // 26: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	35, // 27: spur.AccessPage.history:type_name -> spur.PastWord
-	66, // 28: spur.Updates.list:type_name -> spur.Update
-	40, // 29: spur.Reports.list:type_name -> spur.NodeReport
-	61, // 30: spur.NodeReport.node:type_name -> spur.Node
-	41, // 31: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	63, // 32: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	54, // 33: spur.Assignment.cluster:type_name -> spur.Cluster
-	57, // 34: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	53, // 35: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	54, // 36: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 37: spur.ClusterStatus.lag:type_name -> spur.Lag
-	50, // 38: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	49, // 39: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	61, // 40: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 41: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 42: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 43: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 44: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 45: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 46: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 47: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 48: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 49: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	26, // 50: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	30, // 51: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	33, // 52: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	36, // 53: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 54: spur.Catalog.Health:input_type -> spur.Empty
-	67, // 55: spur.Catalog.Submit:input_type -> spur.Command
-	22, // 56: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	25, // 57: spur.Catalog.Pin:input_type -> spur.PinRequest
-	38, // 58: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 59: spur.Catalog.Status:input_type -> spur.Empty
-	46, // 60: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	28, // 61: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	29, // 62: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	32, // 63: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	67, // 64: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	25, // 65: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	22, // 66: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	43, // 67: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	68, // 68: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 69: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 70: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 71: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 72: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 73: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 74: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 75: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 76: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 77: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	27, // 78: spur.Catalog.GetMap:output_type -> spur.Map
-	31, // 79: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	34, // 80: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	37, // 81: spur.Catalog.Follow:output_type -> spur.Updates
-	48, // 82: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	69, // 83: spur.Catalog.Submit:output_type -> spur.Result
-	24, // 84: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 85: spur.Catalog.Pin:output_type -> spur.Empty
-	39, // 86: spur.Catalog.Report:output_type -> spur.Feeders
-	45, // 87: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	47, // 88: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	70, // 89: spur.Catalog.RepairTree:output_type -> spur.Commit
-	29, // 90: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	1,  // 91: spur.Catalog.FindObject:output_type -> spur.Empty
-	69, // 92: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	1,  // 93: spur.Catalog.RelayPin:output_type -> spur.Empty
-	24, // 94: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	44, // 95: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 96: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	69, // [69:97] is the sub-list for method output_type
-	41, // [41:69] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	58, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	54, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	61, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	62, // 18: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	63, // 19: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	25, // 20: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	56, // 21: spur.Map.cluster:type_name -> spur.Cluster
+	64, // 22: spur.Map.nodes:type_name -> spur.Node
+	65, // 23: spur.Map.placements:type_name -> spur.Placement
+	66, // 24: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	67, // 25: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	68, // 26: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	60, // 27: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	37, // 28: spur.AccessPage.history:type_name -> spur.PastWord
+	69, // 29: spur.Updates.list:type_name -> spur.Update
+	42, // 30: spur.Reports.list:type_name -> spur.NodeReport
+	64, // 31: spur.NodeReport.node:type_name -> spur.Node
+	43, // 32: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	66, // 33: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	56, // 34: spur.Assignment.cluster:type_name -> spur.Cluster
+	59, // 35: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	55, // 36: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	56, // 37: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 38: spur.ClusterStatus.lag:type_name -> spur.Lag
+	52, // 39: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	51, // 40: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	64, // 41: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 42: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 43: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 44: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 45: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 46: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 47: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	20, // 48: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	18, // 49: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	22, // 50: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	24, // 51: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	28, // 52: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	32, // 53: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	35, // 54: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	38, // 55: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 56: spur.Catalog.Health:input_type -> spur.Empty
+	70, // 57: spur.Catalog.Submit:input_type -> spur.Command
+	24, // 58: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	27, // 59: spur.Catalog.Pin:input_type -> spur.PinRequest
+	40, // 60: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 61: spur.Catalog.Status:input_type -> spur.Empty
+	48, // 62: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	30, // 63: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	31, // 64: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	34, // 65: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	70, // 66: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	27, // 67: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	24, // 68: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	45, // 69: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	71, // 70: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 71: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 72: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 73: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 74: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 75: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 76: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	21, // 77: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	19, // 78: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	23, // 79: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 80: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	29, // 81: spur.Catalog.GetMap:output_type -> spur.Map
+	33, // 82: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	36, // 83: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	39, // 84: spur.Catalog.Follow:output_type -> spur.Updates
+	50, // 85: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	72, // 86: spur.Catalog.Submit:output_type -> spur.Result
+	26, // 87: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 88: spur.Catalog.Pin:output_type -> spur.Empty
+	41, // 89: spur.Catalog.Report:output_type -> spur.Feeders
+	47, // 90: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	49, // 91: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	73, // 92: spur.Catalog.RepairTree:output_type -> spur.Commit
+	31, // 93: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	1,  // 94: spur.Catalog.FindObject:output_type -> spur.Empty
+	72, // 95: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	1,  // 96: spur.Catalog.RelayPin:output_type -> spur.Empty
+	26, // 97: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	46, // 98: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 99: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	71, // [71:100] is the sub-list for method output_type
+	42, // [42:71] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -4183,14 +4302,14 @@ func file_cluster_proto_init() {
 	}
 	file_log_proto_init()
 	file_search_proto_init()
-	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -28,6 +28,7 @@ const (
 	Catalog_ListReadable_FullMethodName    = "/spur.Catalog/ListReadable"
 	Catalog_GetTeam_FullMethodName         = "/spur.Catalog/GetTeam"
 	Catalog_ListTeams_FullMethodName       = "/spur.Catalog/ListTeams"
+	Catalog_ListFormerNames_FullMethodName = "/spur.Catalog/ListFormerNames"
 	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
 	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
 	Catalog_GetMap_FullMethodName          = "/spur.Catalog/GetMap"
@@ -63,6 +64,7 @@ type CatalogClient interface {
 	ListReadable(ctx context.Context, in *ListReadableRequest, opts ...grpc.CallOption) (*ListReadableResponse, error)
 	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
 	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
+	ListFormerNames(ctx context.Context, in *ListFormerNamesRequest, opts ...grpc.CallOption) (*ListFormerNamesResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -166,6 +168,16 @@ func (c *catalogClient) ListTeams(ctx context.Context, in *ListTeamsRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTeamsResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListTeams_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListFormerNames(ctx context.Context, in *ListFormerNamesRequest, opts ...grpc.CallOption) (*ListFormerNamesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListFormerNamesResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListFormerNames_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -394,6 +406,7 @@ type CatalogServer interface {
 	ListReadable(context.Context, *ListReadableRequest) (*ListReadableResponse, error)
 	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
 	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
+	ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
@@ -453,6 +466,9 @@ func (UnimplementedCatalogServer) GetTeam(context.Context, *GetTeamRequest) (*Ge
 }
 func (UnimplementedCatalogServer) ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTeams not implemented")
+}
+func (UnimplementedCatalogServer) ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFormerNames not implemented")
 }
 func (UnimplementedCatalogServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -654,6 +670,24 @@ func _Catalog_ListTeams_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListTeams(ctx, req.(*ListTeamsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListFormerNames_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListFormerNamesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListFormerNames(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListFormerNames_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListFormerNames(ctx, req.(*ListFormerNamesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1020,6 +1054,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTeams",
 			Handler:    _Catalog_ListTeams_Handler,
+		},
+		{
+			MethodName: "ListFormerNames",
+			Handler:    _Catalog_ListFormerNames_Handler,
 		},
 		{
 			MethodName: "ListTokens",

@@ -97,6 +97,11 @@ func (s *Server) ListTeams(ctx context.Context, req *wire.ListTeamsRequest) (*wi
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTeamsResponse, error) { return v.ListTeams(req), nil })
 }
 
+// ListFormerNames implements wire.CatalogServer.
+func (s *Server) ListFormerNames(ctx context.Context, req *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListFormerNamesResponse, error) { return v.ListFormerNames(req), nil })
+}
+
 // ListTokens implements wire.CatalogServer.
 func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*wire.ListTokensResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })

@@ -38,6 +38,7 @@ type Catalog interface {
 	ingest.Catalog
 	verify.Catalog
 	ListReadable(context.Context, *wire.ListReadableRequest) (*wire.ListReadableResponse, error)
+	ListFormerNames(context.Context, *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error)
 	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
 	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
 	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
@@ -152,6 +153,7 @@ var routes = []route{
 	{"PUT /api/v1/repos/{name...}", pushers, brief, (*Server).putRepo},
 	{"PATCH /api/v1/repos/{name...}", pushers, brief, (*Server).patchRepo},
 	{"DELETE /api/v1/repos/{name...}", adminToken, brief, (*Server).deleteRepo},
+	{"GET /api/v1/former-names", pushers, listing, (*Server).listFormerNames},
 	{"GET /api/v1/teams", adminReader, listing, (*Server).listTeams},
 	{"GET /api/v1/teams/{name...}", adminReader, brief, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, brief, (*Server).putTeam},

@@ -68,7 +68,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		api.SearchRequest{}, api.SearchResponse{}, api.ExportRequest{}, api.ExportFile{}, api.ExportDone{}, api.Tree{}, api.ErrorResponse{},
 		api.PushHeader{}, api.PushLine{}, api.PushResponse{}, api.BlobList{}, api.RepoSettings{}, api.RepoPatch{}, api.RepoList{}, api.Team{},
 		api.CountRequest{}, api.CountResponse{}, api.TeamState{}, api.TeamPatch{}, api.Change{},
-		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.Revocation{},
+		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.FormerNameList{}, api.Revocation{},
 		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.VerifyRequest{}, api.VerifyReport{},
 	} {
 		check(reflect.TypeOf(v))

@@ -191,15 +191,16 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 }
 
 func (s *Server) deleteRepo(c *call) error {
-	name := c.r.PathValue("name")
-	if err := limits.CheckRepoName(name); err != nil {
+	name, p := c.r.PathValue("name"), c.params()
+	deletion := &wire.DeleteRepo{Name: name, Forget: p.flag("forget")}
+	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
 		return err
 	}
 	required, err := c.precondition()
 	if err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, api.Deletion{Deleted: name})
+	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: deletion}, Precondition: required}, api.Deletion{Deleted: name})
 }
 
 // replaceReader translates between the API's name for everyone who is signed in and the catalog's.

@@ -73,7 +73,7 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 		case err != nil:
 			return false, err
 		case repo == nil:
-		case ParseOrigin(repo.Source).Place == id.Origin.Place, id.cameFromAlikePlace(ctx, c, repo):
+		case id.isSourceOf(ctx, c, repo):
 			id.Name, id.Aliases = name, nil
 			return true, nil
 		case repo.Source == "" && slices.Contains(id.ShortNames, name):
@@ -88,6 +88,11 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 	}
 	id.Aliases = nil
 	return false, ctx.Err()
+}
+
+// isSourceOf reports a repository that came from this place, or from one like it.
+func (id *Identity) isSourceOf(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	return ParseOrigin(repo.Source).Place == id.Origin.Place || id.cameFromAlikePlace(ctx, c, repo)
 }
 
 // aloneHolds is false for a repository and its fork, since either may be the one that its readers may see.

@@ -137,13 +137,14 @@ func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or
 // Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
 	p := pusher{client: c, source: source, options: options}
+	p.keepsName = options.Base != nil || (source.TakeOver && !source.hasConfiguredName(ctx))
 	if options.Base != nil {
 		return p.push(ctx)
 	}
 	if options.places == nil {
 		p.options.places = newPlaces(ctx, c)
 	}
-	if !source.TakeOver {
+	if !p.keepsName {
 		if err := p.locate(ctx); err != nil {
 			return Result{}, err
 		}
@@ -184,6 +185,8 @@ type pusher struct {
 	options Options
 	// before is the repository as the last attempt found it, or nil if there was none.
 	before *api.Repo
+	// keepsName says that the caller has chosen the name for this very push, so no rename is followed.
+	keepsName bool
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
@@ -247,7 +250,7 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 }
 
 func (p *pusher) attempt(ctx context.Context) (Result, error) {
-	repo, err := Lookup(ctx, p.client, p.source.Name)
+	repo, err := p.lookup(ctx)
 	if err != nil {
 		return Result{}, err
 	}

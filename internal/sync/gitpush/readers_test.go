@@ -168,11 +168,40 @@ func TestAFolderFindsItsRepositoryUnderAnyName(t *testing.T) {
 }
 
 func TestAHookFindsItsRepositoryAfterARename(t *testing.T) {
-	knownbug.Expect(t, "a hook with a token that can only push makes a second repository after its own is renamed")
 	s, repo := pushed(t)
-	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
 	s.PushOnly = true
+	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
 	require.Equal(t, []string{"o/renamed"}, pushUnnamed(t, s, repo.Path))
+
+	s.Patch("o/renamed", api.RepoPatch{Name: new("o/again")})
+	other := pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	other.Commit(files{"other": "1"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, other.Path), "the old name is free for another")
+	require.Equal(t, []string{"o/again"}, pushUnnamed(t, s, repo.Path))
+}
+
+func TestOnlyTheHooksConfiguredNameFollowsARename(t *testing.T) {
+	s, repo := pushed(t)
+	s.PushOnly = true
+	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
+	repo.Git("config", "spur.repo", "o/r")
+	repo.Commit(files{"a": "2"})
+	push(t, s, "o/r", repo.Path)
+	require.Equal(t, files{"a": "2"}, s.Files("o/renamed"))
+	require.Nil(t, s.Files("o/r"))
+
+	repo.Git("config", "--unset", "spur.repo")
+	push(t, s, "o/r", repo.Path)
+	require.Equal(t, files{"a": "2"}, s.Files("o/r"))
+}
+
+func TestARenameDuringAnUploadIsFollowed(t *testing.T) {
+	s, repo := pushed(t)
+	repo.Commit(files{"a": "2"})
+	s.BeforeNextPush(func() { s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")}) })
+	require.Equal(t, []string{"o/renamed"}, pushUnnamed(t, s, repo.Path))
+	require.Equal(t, files{"a": "2"}, s.Files("o/renamed"))
+	require.Nil(t, s.Files("o/r"))
 }
 
 func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {

@@ -193,7 +193,8 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	}
 	if r := c.departedRecord(e); r != nil {
 		e.record, c.found[r] = r, true
-		if err := r.update(func(s *state) { s.Name = e.Name }); err != nil {
+		err := r.update(func(s *state) { s.Name = e.Name })
+		if err != nil {
 			return err
 		}
 		return c.reviveDeparture(ctx, e)

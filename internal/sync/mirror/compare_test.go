@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // withTwo has mirrored o/stays and o/leaves with --public.
@@ -319,10 +318,44 @@ func TestWhatIsRenamedWhileAwayReturnsUnderOneName(t *testing.T) {
 }
 
 func TestWhatTheAdminDeletedStaysPrivateWithoutItsRecord(t *testing.T) {
-	knownbug.Expect(t, "once its records are lost, sync --public takes a repository that the admin has deleted for a new one")
+	for name, meanwhile := range map[string]func(*world) (returnsAs string){
+		"under its name": func(*world) string { return "o/leaves" },
+		"under another name": func(w *world) string {
+			w.list("o/stays", "o/leaves o/named")
+			return "o/named"
+		},
+		"at another URL": func(w *world) string {
+			require.NoError(w.t, os.Rename(w.host.Join("o/leaves"), w.host.Join("o/moved")))
+			w.list("o/stays", "o/moved")
+			return "o/moved"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withTwo(t)
+			require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/leaves"))
+			w.loseCache()
+			returnsAs := meanwhile(w)
+			w.syncsTo(returnsAs, files{"b": "2"})
+			require.False(t, w.isPublic(returnsAs))
+		})
+	}
+}
+
+func TestWhatTheAdminRenamedAndDeletedStaysPrivateWithoutItsRecord(t *testing.T) {
 	w := withTwo(t)
-	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/leaves"))
+	w.spur.Patch("o/leaves", api.RepoPatch{Name: new("o/renamed")})
+	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/renamed"))
 	w.loseCache()
 	w.pass()
 	require.False(t, w.isPublic("o/leaves"))
+}
+
+func TestWhatOnlyLeftItsListIsPublicAgainWithoutItsRecord(t *testing.T) {
+	w := withTwo(t)
+	w.list("o/stays")
+	w.syncsTo("o/leaves", nil)
+	w.loseCache()
+	w.list("o/stays", "o/leaves")
+	w.pass()
+	require.True(t, w.isPublic("o/leaves"))
 }

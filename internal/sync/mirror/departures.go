@@ -89,12 +89,15 @@ func (m *Mirror) withdraw(ctx context.Context, r *record) error {
 			return err
 		}
 		m.config.Log.Info("emptied; its settings stay until 'spur repo delete'", "repo", repo.Name)
+	case repo.Public:
+		// Neither the server nor the records keep a trace, so it is new if it returns.
+		if err := m.noteDeletion(repo, m.config.Client.ForgetRepoAt(ctx, repo.Name, repo.Version)); err != nil {
+			return err
+		}
+		return m.records.forget(r)
 	default:
 		if err := m.delete(ctx, repo); err != nil {
 			return err
-		}
-		if repo.Public {
-			return m.records.forget(r)
 		}
 	}
 	// The record stays, so that --public doesn't apply to its return.
@@ -112,7 +115,8 @@ func (m *Mirror) giveSource(ctx context.Context, r *record, repo *api.Repo) erro
 	if strings.HasPrefix(s.Key, "/") {
 		origin.Place = gitpush.LocalPlace(s.Key)
 	}
-	if err := r.update(func(s *state) { s.Place = origin.Place }); err != nil {
+	err := r.update(func(s *state) { s.Place = origin.Place })
+	if err != nil {
 		return err
 	}
 	return m.change(ctx, repo, repo.Public, origin.String())
@@ -138,7 +142,11 @@ func (m *Mirror) hasOwnSettings(s state, repo *api.Repo) bool {
 
 // delete deletes a repository, unless its settings have changed since they were read.
 func (m *Mirror) delete(ctx context.Context, repo *api.Repo) error {
-	err := m.config.Client.DeleteRepoAt(ctx, repo.Name, repo.Version)
+	return m.noteDeletion(repo, m.config.Client.DeleteRepoAt(ctx, repo.Name, repo.Version))
+}
+
+// noteDeletion is given the outcome of a deletion. A repository that had gone already counts as deleted.
+func (m *Mirror) noteDeletion(repo *api.Repo, err error) error {
 	if err != nil && !api.HasCode(err, api.CodeNotFound) {
 		return err
 	}

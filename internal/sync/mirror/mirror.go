@@ -62,6 +62,8 @@ type Mirror struct {
 	plan atomic.Pointer[plan]
 	// privateCommits has the names of the server's private repositories, whoever pushed them, by their commits, as of the last comparison.
 	privateCommits atomic.Pointer[map[string]string]
+	// deletions reads the server's deleted repositories when it is first asked in a pass.
+	deletions atomic.Pointer[func() ([]api.FormerName, error)]
 	// cluster is the server's id, once it is known, and neighbours is readNeighbours.
 	cluster    atomic.Pointer[string]
 	neighbours func() map[string]string
@@ -79,6 +81,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, passSoon: make(chan struct{}, 1)}
 	m.neighbours = sync.OnceValue(m.readNeighbours)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
+	m.forgetDeletions()
 	for _, arg := range config.Sources {
 		s, err := newSource(arg, config)
 		if err == nil {
@@ -211,6 +214,7 @@ func (m *Mirror) pass() {
 	if err := m.noteCluster(m.jobs.ctx); err != nil {
 		m.config.Log.Debug("can't tell which cluster this is", "error", err)
 	}
+	m.forgetDeletions()
 	// Deletions and renames go first, since they free names that new repositories may want.
 	m.withdrawDeparted()
 	idReused := m.renameAll()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -32,7 +33,7 @@ func (s *step) startsPublic(ctx context.Context, path string, existing *api.Repo
 	return private == "" && err == nil, err
 }
 
-// wasPrivateAs returns the name of a private repository that the one at path may be, or "".
+// wasPrivateAs returns the name of a private or deleted repository that the one at path may be, or "".
 func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
 	// names are by the commits that would give each away.
 	names := map[string][]string{}
@@ -40,6 +41,18 @@ func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
 		// One that has moved may still be listed at its old path, which is a link or redirects.
 		for commit, name := range *private {
 			names[commit] = []string{name}
+		}
+	}
+	deleted, err := s.deletedRepos(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, former := range deleted {
+		if strings.EqualFold(former.Name, s.id.Name) || gitpush.ParseOrigin(former.Source).MayBe(s.id.Origin) {
+			return former.Name, nil
+		}
+		if last := gitpush.LastCommit(&api.Repo{Source: former.Source, AcknowledgedCommit: former.Commit}); last != "" && s.listed == nil {
+			names[last] = append(names[last], former.Name)
 		}
 	}
 	var suspects []string
@@ -79,4 +92,31 @@ func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// deletedRepos returns what the server remembers of deletions. Those under the step's own name include any since the pass read the rest.
+func (s *step) deletedRepos(ctx context.Context) ([]api.FormerName, error) {
+	all, err := (*s.deletions.Load())()
+	if err != nil {
+		return nil, err
+	}
+	own, err := s.readDeletions(ctx, s.id.Name)
+	return append(own, all...), err
+}
+
+func (m *Mirror) forgetDeletions() {
+	m.deletions.Store(new(sync.OnceValues(func() ([]api.FormerName, error) { return m.readDeletions(m.jobs.ctx, "") })))
+}
+
+// readDeletions reads those under one name, or all if it is "".
+func (m *Mirror) readDeletions(ctx context.Context, name string) (deleted []api.FormerName, _ error) {
+	for former, err := range m.config.Client.FormerNames(ctx, name) {
+		if err != nil {
+			return nil, err
+		}
+		if former.Deleted {
+			deleted = append(deleted, former)
+		}
+	}
+	return deleted, nil
 }

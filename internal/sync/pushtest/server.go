@@ -41,12 +41,21 @@ type Server struct {
 	t     testing.TB
 	mu    sync.Mutex
 	repos map[string]*repo
+	// former holds the names that repositories have lost.
+	former []formerName
 	// versions counts the changes of settings.
 	versions int
 }
 
+type formerName struct {
+	api.FormerName
+	id string
+}
+
 type repo struct {
 	api.Repo
+	// id stays through renames.
+	id         string
 	files      Files
 	attributes map[string]api.Attributes
 }
@@ -57,6 +66,7 @@ func NewServer(t testing.TB) *Server {
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("GET /api/v1/repos", s.handle(s.list))
+	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
 	cluster := rand.Text()
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
 		return api.SearchResponse{Snapshot: cluster + "-1"}, nil
@@ -133,11 +143,11 @@ func (s *Server) LoseNext(route string, meanwhile func()) {
 func (s *Server) Backup() (restore func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	saved := copyRepos(s.repos)
+	saved, former := copyRepos(s.repos), slices.Clone(s.former)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.repos = copyRepos(saved)
+		s.repos, s.former = copyRepos(saved), slices.Clone(former)
 	}
 }
 
@@ -204,12 +214,18 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		return nil, errNotFound
 	case r.Method == http.MethodGet:
 	case r.Method == http.MethodDelete:
+		if r.FormValue("forget") == "" {
+			s.keepFormerName(name, current, true)
+		}
 		delete(s.repos, name)
 		return api.Deletion{Deleted: name}, nil
 	case body.Decode(&current.Repo) != nil:
 		return nil, errInvalid
 	default:
 		current.Version = s.nextVersion()
+		if current.Name != name {
+			s.keepFormerName(name, current, false)
+		}
 		delete(s.repos, name)
 		s.repos[current.Name] = current
 	}
@@ -218,6 +234,27 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		shown.Readers = nil
 	}
 	return shown, nil
+}
+
+func (s *Server) keepFormerName(name string, r *repo, deleted bool) {
+	if r.Source != "" {
+		s.former = append(s.former, formerName{api.FormerName{Name: name, Source: r.Source, Commit: r.AcknowledgedCommit, Deleted: deleted}, r.id})
+	}
+}
+
+func (s *Server) formerNames(r *http.Request, _ *json.Decoder) (any, *api.Error) {
+	var list api.FormerNameList
+	for _, former := range s.former {
+		for _, current := range s.repos {
+			if current.id == former.id {
+				former.CurrentName = current.Name
+			}
+		}
+		if (former.Deleted || former.CurrentName != "") && cmp.Or(r.FormValue("name"), former.Name) == former.Name {
+			list.Names = append(list.Names, former.FormerName)
+		}
+	}
+	return list, nil
 }
 
 func (s *Server) session(*http.Request, *json.Decoder) (any, *api.Error) {
@@ -236,7 +273,7 @@ func (s *Server) list(*http.Request, *json.Decoder) (any, *api.Error) {
 }
 
 func (s *Server) newRepo(name string) *repo {
-	return &repo{Repo: api.Repo{Name: name, Version: s.nextVersion()}, files: Files{}, attributes: map[string]api.Attributes{}}
+	return &repo{Repo: api.Repo{Name: name, Version: s.nextVersion()}, id: rand.Text(), files: Files{}, attributes: map[string]api.Attributes{}}
 }
 
 func (s *Server) nextVersion() string {

@@ -143,6 +143,11 @@ func (c *Client) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.G
 	return read(ctx, c, wire.CatalogClient.GetTeam, req)
 }
 
+// ListFormerNames reads a page of the names that repositories have lost.
+func (c *Client) ListFormerNames(ctx context.Context, req *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListFormerNames, req)
+}
+
 // ListTeams reads a page of teams' names.
 func (c *Client) ListTeams(ctx context.Context, req *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error) {
 	return read(ctx, c, wire.CatalogClient.ListTeams, req)

@@ -34,6 +34,12 @@ func useNewestFormat(h *history) {
 	h.forgetThePast()
 	h.forgetThePast()
 
+	// Former names.
+	setRepo := func(c *wire.SetRepo) *wire.Command { return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: c}} }
+	h.write(&wire.Batch{}, setRepo(&wire.SetRepo{Name: "former/a", Create: true, Source: new("somewhere")}))
+	h.write(&wire.Batch{}, setRepo(&wire.SetRepo{Name: "former/a", NewName: new("former/b")}))
+	h.write(&wire.Batch{}, deletion("former/b"))
+
 	// A team with a drafted roster, which someone joins while a push is pending.
 	h.write(&wire.Batch{}, setReaders("four/r", "team:four"), h.draft("four", "gil", "hal"))
 	h.publish(h.push("four/r", "c1", 0))

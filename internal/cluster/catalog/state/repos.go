@@ -114,6 +114,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		}
 	}
 	if c.NewName != nil {
+		t.keepFormerName(repo, false)
 		t.setVersion(nameKey(repo.Name), nil)
 		repo.Name = *c.NewName
 		t.setVersion(nameKey(repo.Name), idBytes(repo.Id))
@@ -146,13 +147,16 @@ func assign[T any](field, value *T) {
 	}
 }
 
-func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
-	repo := t.repoNamed(name)
+func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.Error {
+	repo := t.repoNamed(c.Name)
 	if repo == nil {
-		return t.refuseAbsent(name)
+		return t.refuseAbsent(c.Name)
 	}
-	if err := checkPrecondition(required, name, true, repo.Version); err != nil {
+	if err := checkPrecondition(required, c.Name, true, repo.Version); err != nil {
 		return err
+	}
+	if !c.Forget {
+		t.keepFormerName(repo, true)
 	}
 	t.dropPending(repo)
 	t.endDamage(repo.Id)

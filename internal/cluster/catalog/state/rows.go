@@ -19,6 +19,7 @@ const (
 	tableUserTeams  = 'u' // versioned
 	tableAudience   = 'a' // versioned
 	tableHistory    = 'h'
+	tableFormerName = 'f'
 	tableMembership = 'M' // versioned
 	tableMember     = 'T'
 	tableDraft      = 'd'

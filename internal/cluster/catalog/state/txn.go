@@ -126,7 +126,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_SetRepo:
 		return t.setRepo(kind.SetRepo, cmd.Precondition, result)
 	case *wire.Command_DeleteRepo:
-		return t.deleteRepo(kind.DeleteRepo.Name, cmd.Precondition)
+		return t.deleteRepo(kind.DeleteRepo, cmd.Precondition)
 	case *wire.Command_SetTeam:
 		return t.setTeam(kind.SetTeam, cmd.Precondition, result)
 	case *wire.Command_ChangeTeam:
