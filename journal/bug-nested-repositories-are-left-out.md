@@ -1,13 +1,15 @@
-# A repository inside another, or under a hidden folder, is left out
+# A repository inside another, or under a hidden folder, was left out unsaid
 
 **Found by** a tester of the clients.
 
-**How it showed.** `spur push` of a folder found neither, and gave no notice, though the manual said "at any depth".
+**How it showed.** `spur push` of a folder found neither, and gave no notice, though the manual said "at any depth". 688d9fc did the same.
 
-**Cause.** The search stops at a repository, and skips hidden folders.
+**Cause.** The search stopped at a repository, and skipped hidden folders.
 
-**Fix.** None was tried. `TestDiscover` pins both as intended, since such folders often hold dependencies and caches. The manual now says so, which is no fix.
+**Fix.** Git lists each work tree's untracked files, and the repositories among them are sources. Submodules stay out, as the manual always said.
+Those in a hidden or ignored folder stay out too, and `spur push`, `spur up` and `spur sync` now name one. That is narrower than "at any depth", on purpose: such folders hold dependencies (`.build`, `.terraform`), a file server's snapshots and the trash.
+Indexing them would have had `--public` publish what was thrown away, and snapshots that expire would have tripped `--max-delete`.
 
-**Tests.** `TestRepositoriesAreFoundAtAnyDepth` is marked as expected to fail.
+**Tests.** `TestRepositoriesAreFoundAtAnyDepth`, `TestARepositoryInAHiddenOrIgnoredFolderIsNamed`.
 
-**Cost.** None.
+**Cost.** A `git ls-files` for each work tree under a folder: in each push and pass, and every 30 s under `spur up`. Once for each command, the hidden and ignored folders are read up to their first repository.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -48,11 +49,11 @@ source is refused, unless --repo gives it.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	found, err := p.find(paths)
+	found, err := p.find(cmd.Context(), c, paths)
 	if err != nil {
 		return err
 	}
-	notef(cmd.ErrOrStderr(), "%s", found.LooseNotice())
+	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	var status error
 	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
@@ -67,9 +68,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	return cmp.Or(cmd.Context().Err(), status)
 }
 
-func (p *pushFlags) find(paths []string) (gitpush.Found, error) {
+func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string) (gitpush.Found, error) {
 	if p.repo == "" {
-		return gitpush.Discover(paths)
+		return gitpush.DiscoverFor(ctx, c, paths)
 	}
 	if len(paths) > 1 {
 		return gitpush.Found{}, errors.New("--repo names one repository, so give one PATH")

@@ -56,7 +56,7 @@ func (u *up) run(ctx context.Context) error {
 		return errors.New("spur up serves plain HTTP; for HTTPS run `spur machine`, or put a proxy in front")
 	}
 	if len(u.paths) > 0 {
-		if _, err := gitpush.Discover(u.paths); err != nil {
+		if _, err := gitpush.Discover(ctx, u.paths); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ type Repo struct {
 	ID, Created int64
 	// Path is its whole name on the host, such as acme/backend/api.
 	Path string
+	// SSHURL is its git URL for ssh, if the host gives one. Its host's name and port may not be the web's.
+	SSHURL string
 	// Private is set unless the host calls its code public. Only TryAccess can tell that it is.
 	Private        bool
 	Fork, Archived bool
@@ -115,6 +117,9 @@ func splitAddress(kind Kind, address string) (root url.URL, name string, err err
 
 // String is the organisation's URL.
 func (o *Org) String() string { return o.PageURL(o.name) }
+
+// Path is the organisation's on its host, which begins that of each of its repositories.
+func (o *Org) Path() string { return o.name }
 
 // Site is the scheme, host and port to which the token is sent.
 func (o *Org) Site() string { return o.root.Scheme + "://" + o.root.Host }

@@ -57,7 +57,7 @@ func fromGitHub(r *github.Repository) Repo {
 	}
 	public := r.Private != nil && !*r.Private && (r.Visibility == nil || *r.Visibility == "public")
 	return Repo{
-		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(),
+		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(), SSHURL: r.GetSSHURL(),
 		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(),
 	}
 }
@@ -103,7 +103,7 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	// A public project can keep its code to its members.
 	public := isVisible && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
 	return Repo{
-		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace,
+		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace, SSHURL: p.SSHURLToRepo,
 		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount),
 	}
 }
@@ -149,7 +149,10 @@ func fromGitea(r *gitea.Repository) Repo {
 	}
 	// Gitea marks a repository neither private nor internal when its owner is for signed-in users only.
 	public := !r.Private && !r.Internal && r.Owner != nil && r.Owner.Visibility == gitea.VisibleTypePublic
-	return Repo{ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars}
+	return Repo{
+		ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, SSHURL: r.SSHURL,
+		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars,
+	}
 }
 
 func unixTime(t *time.Time) int64 {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,8 +47,8 @@ type folder struct {
 	root string
 	// foundUnder is the folder that the user named, if this one was found under it.
 	foundUnder string
-	// hasRepos says that the git repositories under it are sources of their own, and no part of it.
-	hasRepos bool
+	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
+	apart []string
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
 	// changedDuringPush is set once a file has changed under a push. The next push takes
@@ -163,7 +164,7 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return nil
 		case err != nil:
 			return err
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || (f.hasRepos && isRepo(path))):
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || slices.Contains(f.apart, filepath.Join(f.root, relative))):
 			return fs.SkipDir
 		case relative == ".":
 			return rules.enter(ctx, root)

@@ -1,13 +1,12 @@
 package gitpush
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,11 +62,9 @@ type follower struct {
 	FollowConfig
 	// known is by path.
 	known map[string]*followed
-	// split are the paths of the folders that have held repositories. One isn't taken whole while they are away.
-	split map[string]bool
-	// askedAt is when the server was last asked what it has, and folders are the places that it then had as plain folders.
+	// askedAt is when the server was last asked what it has. survey has its answer, and what was pushed since.
 	askedAt time.Time
-	folders map[string]bool
+	survey  *survey
 }
 
 type followed struct {
@@ -81,13 +78,13 @@ type followed struct {
 }
 
 func (f *follower) start(ctx context.Context) error {
-	found, err := Discover(f.Paths)
+	f.known, f.survey = map[string]*followed{}, newSurvey()
+	f.compare(ctx)
+	found, err := f.survey.discover(ctx, f.Paths)
 	if err != nil {
 		return err
 	}
-	f.known, f.split = map[string]*followed{}, map[string]bool{}
-	f.compare(ctx)
-	f.first(ctx, f.withKnownFolders(found))
+	f.first(ctx, found)
 	return nil
 }
 
@@ -114,7 +111,7 @@ func (f *follower) first(ctx context.Context, found Found) {
 		return
 	}
 	fmt.Fprintf(f.Progress, "Indexed %d of %s in %.1f s; following new commits.\n%s", indexed,
-		english.Plural(len(found.Sources), "repository", "repositories"), time.Since(began).Seconds(), found.LooseNotice())
+		english.Plural(len(found.Sources), "repository", "repositories"), time.Since(began).Seconds(), found.Notice(ctx))
 	if f.Indexed != nil {
 		f.Indexed()
 	}
@@ -125,6 +122,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	state := f.known[source.Path]
 	if err == nil {
 		*state = followed{source: source, pushed: result.Commit}
+		f.survey.note(&api.Repo{Source: result.Origin.String(), AcknowledgedCommit: result.Commit})
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {
@@ -144,17 +142,16 @@ func (f *follower) compare(ctx context.Context) {
 		return
 	}
 	f.askedAt = time.Now()
-	byName, folders := map[string]api.Repo{}, map[string]bool{}
+	byName, fresh := map[string]api.Repo{}, newSurvey()
 	for repo, err := range f.Client.Repos(ctx) {
 		if err != nil {
 			return // It is asked again later.
 		}
 		byName[strings.ToLower(repo.Name)] = repo
-		if strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) {
-			folders[ParseOrigin(repo.Source).Place] = true
-		}
+		fresh.note(&repo)
 	}
-	f.folders = folders
+	fresh.split = f.survey.split
+	f.survey = fresh
 	for _, state := range f.known {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
 		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
@@ -163,55 +160,12 @@ func (f *follower) compare(ctx context.Context) {
 	}
 }
 
-// withKnownFolders goes on following each plain folder that has a repository, as git repositories come and go around it.
-func (f *follower) withKnownFolders(found Found) Found {
-	for _, holder := range found.holders {
-		if f.isKnownFolder(holder) {
-			found.keepWhole(holder, f.isKnownFolder) // A repository has appeared under it, such as a build's dependency.
-		} else {
-			f.split[holder.Path] = true
-		}
-	}
-	found.Sources = append(found.Sources, f.innerFolders(found.Sources)...)
-	return found
-}
-
-func (f *follower) isKnownFolder(source *Source) bool {
-	state := f.known[source.Path]
-	return f.folders[source.Origin.Place] || (state != nil && !state.source.IsGit())
-}
-
-// innerFolders returns the server's plain folders that lie within those of sources. They once lay beside a repository.
-func (f *follower) innerFolders(sources []*Source) (inner []*Source) {
-	byPlace := map[string]*Source{}
-	for _, source := range sources {
-		byPlace[source.Origin.Place] = source
-	}
-	for place := range f.folders {
-		above := place
-		for byPlace[above] == nil && strings.Contains(above, "/") {
-			above = above[:strings.LastIndex(above, "/")]
-		}
-		outer, below := byPlace[above], strings.TrimPrefix(FolderOf(place), FolderOf(above))
-		if above == place || outer == nil || outer.IsGit() || strings.Contains(below, "/.") {
-			continue
-		}
-		root := cmp.Or(outer.tree.(*folder).foundUnder, outer.Path)
-		for _, source := range openUnder(root, []string{filepath.Join(outer.Path, below)}) {
-			if !source.IsGit() && source.Origin.Place == place {
-				inner = append(inner, source)
-			}
-		}
-	}
-	return inner
-}
-
 // changed returns the sources that need a push.
 func (f *follower) changed(ctx context.Context) []*Source {
 	f.compare(ctx)
-	found, _ := discover(readable(f.Paths), f.split) // A path that can't be read now may be back for the next pass.
+	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
 	var changed []*Source
-	for _, source := range f.withKnownFolders(found).Sources {
+	for _, source := range found.Sources {
 		state := f.known[source.Path]
 		if state == nil || !state.source.isReadAs(source) {
 			f.known[source.Path] = &followed{source: source}
@@ -228,7 +182,7 @@ func (s *Source) isReadAs(other *Source) bool {
 	if s.Origin != other.Origin || s.IsGit() != other.IsGit() {
 		return false
 	}
-	return s.IsGit() || s.tree.(*folder).hasRepos == other.tree.(*folder).hasRepos
+	return s.IsGit() || slices.Equal(s.tree.(*folder).apart, other.tree.(*folder).apart)
 }
 
 func (s *followed) due(ctx context.Context) bool {

@@ -15,7 +15,8 @@ import (
 // pushUnnamed pushes as `spur push PATH...` does, and returns the names, or "refused".
 func pushUnnamed(t *testing.T, s *pushtest.Server, paths ...string) (names []string) {
 	t.Helper()
-	_, found := discover(t, paths...)
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, paths)
+	require.NoError(t, err)
 	for _, source := range found.Sources {
 		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
 		if api.HasCode(err, api.CodeOtherSource) {

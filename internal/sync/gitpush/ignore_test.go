@@ -21,7 +21,7 @@ func writeFiles(t *testing.T, files map[string]string) string {
 
 // listed returns the files of each plain folder that a push of path would send, but for the rules themselves.
 func listed(t *testing.T, path string) (paths []string) {
-	found, err := Discover([]string{path})
+	found, err := Discover(t.Context(), []string{path})
 	require.NoError(t, err)
 	for _, source := range found.Sources {
 		if source.IsGit() {

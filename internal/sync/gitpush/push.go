@@ -268,7 +268,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
 		return Result{}, err
 	}
-	if err := p.checkFormerFolder(ctx, repo); err != nil {
+	if err := p.checkFormerFolder(ctx, repo, commit); err != nil {
 		return Result{}, err
 	}
 	base := repo.AcknowledgedCommit

@@ -55,27 +55,35 @@ func (p *pusher) checkHistory(ctx context.Context, repo *api.Repo) error {
 	if local.repo.HasCommit(ctx, last) || local.repo.IsShallow(ctx) {
 		return nil
 	}
-	return p.refuseIfRead(ctx, repo)
+	return p.refuseIfRead(ctx, repo, p.source.errReplaced())
 }
 
 // checkFormerFolder refuses a git repository that has taken the path of a plain folder that anyone
 // can read. After `git init` in the folder itself, the files are still there.
-func (p *pusher) checkFormerFolder(ctx context.Context, repo *api.Repo) error {
-	wasFolder := strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix)
-	if !wasFolder || !p.source.IsGit() || p.source.TakeOver || p.source.Holds(ctx, p.client, repo) {
+// They stay indexed until the first commit, or nothing would be left to compare that with.
+func (p *pusher) checkFormerFolder(ctx context.Context, repo *api.Repo, commit string) error {
+	switch {
+	case !isOfFolder(repo), !p.source.IsGit(), p.source.TakeOver:
 		return nil
+	case !p.source.Holds(ctx, p.client, repo):
+		return p.refuseIfRead(ctx, repo, p.source.errReplaced())
+	case commit == "":
+		return p.refuseIfRead(ctx, repo, api.Errorf(api.CodeOtherSource, "Make its first commit.",
+			"%s keeps the folder's last files, since %s is now a git repository with no commit", repo.Name, p.source.Path))
 	}
-	return p.refuseIfRead(ctx, repo)
+	return nil
 }
 
+func isOfFolder(repo *api.Repo) bool { return strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) }
+
 // refuseIfRead is for a source that may be another repository. It lets that pass if no one would gain.
-func (p *pusher) refuseIfRead(ctx context.Context, repo *api.Repo) error {
+func (p *pusher) refuseIfRead(ctx context.Context, repo *api.Repo, refusal error) error {
 	hasReaders, err := p.mayHaveReaders(ctx, repo)
 	if err != nil {
 		return err
 	}
 	if hasReaders || (repo.Public && !p.options.publishes()) {
-		return p.source.errReplaced()
+		return refusal
 	}
 	return nil
 }

@@ -220,6 +220,8 @@ func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {
 	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"guide": "1"})
 	pushUnnamed(t, s, dir.Path)
 	s.Share("o/r")
-	pushtest.Init(t, dir.Path).Commit(files{"guide": "2"})
+	repo := pushtest.Init(t, dir.Path)
+	require.Equal(t, refused, pushUnnamed(t, s, dir.Path), "emptied, it would pass for any repository's")
+	repo.Commit(files{"guide": "2"})
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "git init in the folder itself")
 }

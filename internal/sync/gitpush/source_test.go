@@ -3,6 +3,7 @@ package gitpush_test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -11,12 +12,11 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func discover(t *testing.T, paths ...string) (names []string, found gitpush.Found) {
 	t.Helper()
-	found, err := gitpush.Discover(paths)
+	found, err := gitpush.Discover(t.Context(), paths)
 	require.NoError(t, err)
 	for _, source := range found.Sources {
 		names = append(names, source.Name)
@@ -35,27 +35,80 @@ func TestDiscover(t *testing.T) {
 	require.NoError(t, os.Symlink(".", src.Join("cycle")))
 
 	names, found := discover(t, src.Path, src.Join("flat"), src.Join("flat/.git"))
-	require.Equal(t, []string{"acme/bare", "src/flat", "host/acme/api", "src/linked", "src/notes"}, names)
+	require.Equal(t, []string{"acme/bare", "src/flat", "flat/vendored", "host/acme/api", "src/linked", "src/notes"}, names)
 	require.Equal(t, []string{src.Join("cycle"), src.Join("loose.txt")}, found.Loose)
 
 	names, found = discover(t, src.Join("notes"))
 	require.Equal(t, []string{"src/notes"}, names)
-	require.Empty(t, found.LooseNotice())
+	require.Empty(t, found.Notice(t.Context()))
 
 	for _, bad := range []string{"loose.txt", "absent"} {
-		_, err := gitpush.Discover([]string{src.Join(bad)})
+		_, err := gitpush.Discover(t.Context(), []string{src.Join(bad)})
 		require.ErrorContains(t, err, bad)
 	}
 }
 
 func TestRepositoriesAreFoundAtAnyDepth(t *testing.T) {
-	knownbug.Expect(t, "a repository inside another's work tree, or under a hidden folder, is left out with no notice")
 	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	for _, path := range []string{"outer", "outer/inner", ".hidden/repo"} {
-		pushtest.Init(t, src.Join(path))
+	outer := pushtest.Init(t, src.Join("outer"))
+	pushtest.Init(t, outer.Join("submodule")).Commit(files{"a": "1"})
+	outer.Commit(files{"lib/a": "1"})
+	for _, path := range []string{"inner", "inner/.deeper", "lib/x/y"} {
+		pushtest.Init(t, outer.Join(path))
 	}
-	names, _ := discover(t, src.Path)
-	require.Len(t, names, 3)
+	pushtest.Init(t, outer.Join("bare.git"), "--bare")
+	names, found := discover(t, src.Path)
+	require.Equal(t, []string{"src/outer", "outer/bare", "outer/inner", "outer/inner/.deeper", "outer/lib/x/y"}, names)
+	require.Empty(t, found.Notice(t.Context()))
+}
+
+func TestARepositoryInAHiddenOrIgnoredFolderIsNamed(t *testing.T) {
+	for _, path := range []string{".trash/old/repo", "outer/.cache/repo", "outer/build", "outer/build/deps/repo"} {
+		src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+		pushtest.Init(t, src.Join("outer")).Commit(files{".gitignore": "build/"})
+		pushtest.Init(t, src.Join(path))
+		names, found := discover(t, src.Path)
+		require.Equal(t, []string{"src/outer"}, names)
+		require.Contains(t, found.Notice(t.Context()), strconv.Quote(src.Join(path)))
+
+		names, found = discover(t, src.Path, src.Join(path))
+		require.Len(t, names, 2)
+		require.Empty(t, found.Notice(t.Context()))
+	}
+}
+
+func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	api := pushtest.Init(t, src.Join("acme/api"))
+	api.Commit(files{"conf/a": "1"})
+	require.Equal(t, []string{"acme/api"}, pushUnnamed(t, s, src.Path))
+	api.Write(files{"conf/untracked": "secret"})
+	require.NoError(t, os.RemoveAll(api.Join(".git")))
+	require.Equal(t, refused, pushUnnamed(t, s, src.Path), "as a part of the folder above")
+
+	pushtest.Init(t, api.Join("dependency"))
+	require.Equal(t, refused, pushUnnamed(t, s, api.Path), "as the folders below")
+}
+
+func TestAPlainFolderKeepsItsRepositoryOnceItHoldsAGitOne(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		s, notes := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/notes"), files{"a": "1", "sub/b": "2"})
+		s.PushOnly = pushOnly
+		pushUnnamed(t, s, notes.Path)
+		pushtest.Init(t, notes.Join("deps/zlib")).Commit(files{"z": "3"})
+		notes.Write(files{"a": "new"})
+		require.Equal(t, []string{"me/notes", "deps/zlib"}, pushUnnamed(t, s, notes.Path))
+		require.Equal(t, files{"a": "new", "sub/b": "2"}, s.Files("me/notes"))
+	}
+}
+
+func TestAPlainFolderThatHasBecomeEmptyIsEmptied(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/a": "1"})
+	pushtest.Init(t, src.Join("tool"))
+	pushUnnamed(t, s, src.Path)
+	require.NoError(t, os.Remove(src.Join("notes/a")))
+	pushUnnamed(t, s, src.Path)
+	require.Equal(t, files{}, s.Files("src/notes"))
 }
 
 func TestNamesAreValidAndDistinct(t *testing.T) {

@@ -50,6 +50,7 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 	private := map[string]string{}
 	for repo, err := range m.config.Client.Repos(ctx) {
 		if err != nil {
+			m.privateCommits.Store(nil)
 			return false, fmt.Errorf("can't list the server's repositories: %w", err)
 		}
 		c.add(repo)

@@ -359,3 +359,24 @@ func TestWhatOnlyLeftItsListIsPublicAgainWithoutItsRecord(t *testing.T) {
 	w.pass()
 	require.True(t, w.isPublic("o/leaves"))
 }
+
+func TestNothingStartsPublicInAPassThatCouldNotCompare(t *testing.T) {
+	w := withTwo(t)
+	w.spur.Patch("o/leaves", api.RepoPatch{Public: new(false)})
+	w.host.Git("clone", w.host.Join("o/leaves"), w.host.Join("o/moved"))
+	w.list("o/stays", "o/leaves", "o/moved")
+	w.spur.PushOnly = true // It refuses its list.
+	require.Error(t, w.once())
+	require.Nil(t, w.spur.Files("o/moved"))
+	w.spur.PushOnly = false
+	w.syncsTo("o/moved", files{"b": "2"})
+	require.False(t, w.isPublic("o/moved"))
+}
+
+func TestWhatClosesTurnsPrivateWhileAListIsAbsent(t *testing.T) {
+	w := withTwo(t)
+	require.NoError(t, os.Remove(w.home.Join("urls")))
+	w.answerWith(func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusUnauthorized) })
+	require.ErrorIs(t, w.once(), os.ErrNotExist)
+	require.False(t, w.isPublic("o/stays"))
+}

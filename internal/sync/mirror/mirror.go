@@ -60,7 +60,8 @@ type Mirror struct {
 	records ledger
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
-	// privateCommits has the names of the server's private repositories, whoever pushed them, by their commits, as of the last comparison.
+	// privateCommits has the names of the server's private repositories, whoever pushed them, by their commits, as of this pass's comparison.
+	// It is nil if there was none.
 	privateCommits atomic.Pointer[map[string]string]
 	// deletions reads the server's deleted repositories when it is first asked in a pass.
 	deletions atomic.Pointer[func() ([]api.FormerName, error)]
@@ -83,7 +84,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	m.forgetDeletions()
 	for _, arg := range config.Sources {
-		s, err := newSource(arg, config)
+		s, err := newSource(m.jobs.ctx, arg, config)
 		if err == nil {
 			err = m.add(s)
 		}
@@ -260,10 +261,11 @@ func (m *Mirror) withdrawDeparted() {
 // An organisation that can't be listed keeps its last listing, and holds back no other source.
 func (m *Mirror) replan() ([]job, error) {
 	listed, err := listTargets(m.sources)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = m.adoptPlan(listed)
 	}
-	if err := m.adoptPlan(listed); err != nil {
+	if err != nil {
+		m.privateCommits.Store(nil)
 		return nil, err
 	}
 	mended, err := m.compare(m.jobs.ctx, m.plan.Load())

@@ -42,21 +42,6 @@ func (t target) listedOrigin() gitpush.Origin {
 	return gitpush.Origin{Place: t.remote.key(), HostID: t.onHost().id(), Created: t.onHost().Created}
 }
 
-// shareListings makes what an organisation's listing says of a place count for every URL of that place.
-func shareListings(targets []target) {
-	byPlace := map[string]*listing{}
-	for _, t := range targets {
-		if t.listed != nil && byPlace[t.remote.key()] == nil {
-			byPlace[t.remote.key()] = t.listed
-		}
-	}
-	for i, t := range targets {
-		if t.listed == nil && t.remote.host != "" {
-			targets[i].alsoListed = byPlace[t.remote.key()]
-		}
-	}
-}
-
 // covers reports whether the source is an organisation under whose path a place lies.
 func (s *source) covers(place string) bool {
 	if s.org == nil {
@@ -74,6 +59,7 @@ func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
 		s.listingError = err
 		if err == nil {
 			last, s.listsNothing = targets, len(targets) == 0
+			s.noteSSHFolders(targets)
 		}
 		return last, nil
 	}
@@ -127,28 +113,6 @@ func noteListings(p *plan) error {
 				s.HostID, s.Host.ID = t.listed.id(), t.listed.id()
 				s.Host.noteVisibility(t.listed.Private)
 			}))
-		}
-	}
-	return err
-}
-
-// noteSharedListings saves the host's word on each URL that lies in a mirrored organisation. One that the listing lacks
-// counts as private if it is reached by ssh, since nothing else can tell that it has closed.
-func (m *Mirror) noteSharedListings(p *plan) error {
-	listed := map[string]*listing{}
-	for _, t := range p.targets {
-		if t.listed != nil {
-			listed[strings.ToLower(t.remote.key())] = t.listed
-		}
-	}
-	var err error
-	for _, t := range p.targets {
-		isCovered := func(s *source) bool { return s.listingError == nil && s.covers(t.remote.key()) }
-		if t.listed != nil || !slices.ContainsFunc(m.sources, isCovered) {
-			continue
-		}
-		if l := listed[strings.ToLower(t.remote.key())]; l != nil || t.remote.isSSH() {
-			err = errors.Join(err, t.record.update(func(s *state) { s.Host.noteVisibility(l == nil || l.Private) }))
 		}
 	}
 	return err

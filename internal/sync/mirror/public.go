@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -35,9 +36,13 @@ func (s *step) startsPublic(ctx context.Context, path string, existing *api.Repo
 
 // wasPrivateAs returns the name of a private or deleted repository that the one at path may be, or "".
 func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
+	private := s.privateCommits.Load()
+	if private == nil {
+		return "", errors.New("it waits for a pass that can compare it with the server's private repositories")
+	}
 	// names are by the commits that would give each away.
 	names := map[string][]string{}
-	if private := s.privateCommits.Load(); private != nil && s.listed == nil {
+	if s.listed == nil {
 		// One that has moved may still be listed at its old path, which is a link or redirects.
 		for commit, name := range *private {
 			names[commit] = []string{name}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -39,15 +40,19 @@ type source struct {
 	// org is set if it is an organisation, which its host lists. listsNothing says that its last listing was empty.
 	org          *forge.Org
 	listsNothing bool
+	// sshFolders has the sshKey, with a slash at its end, of each path under which ssh has been known to reach an organisation's repositories.
+	sshFolders map[string]bool
 	// listingError is why an organisation's newest listing failed. list then returns the one before it.
 	listingError error
 	// warnedOfTwin is set once the user has heard of a source with the same label on another machine.
 	warnedOfTwin atomic.Bool
+	// lookedForLeftOut is set once a folder has been searched for repositories that it leaves out.
+	lookedForLeftOut atomic.Bool
 	// mayTakeOver is set until --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
 
-func newSource(arg string, config Config) (*source, error) {
+func newSource(ctx context.Context, arg string, config Config) (*source, error) {
 	path, err := filepath.Abs(arg)
 	if err != nil {
 		return nil, err
@@ -65,13 +70,13 @@ func newSource(arg string, config Config) (*source, error) {
 		s.mayTakeOver.Store(true)
 		s.label, s.single, s.list = r.url, true, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
 	case statErr == nil && info.IsDir():
-		s.list = func() ([]target, error) { return readFolder(path, config.Data) }
+		s.list = func() ([]target, error) { return s.readFolder(ctx, config) }
 	case statErr == nil && info.Mode().IsRegular():
 		s.list = func() ([]target, error) { return readList(path) }
 	case statErr == nil:
-		return nil, fmt.Errorf("%s is not a regular file, so it can't be read again for each pass", arg)
+		s.list = failing(fmt.Errorf("%s is not a regular file, so it can't be read again for each pass", arg))
 	case !strings.ContainsAny(arg, ":@"):
-		return nil, statErr
+		s.list = failing(statErr)
 	default:
 		r, err := parseRemote(arg)
 		if err != nil {
@@ -81,6 +86,11 @@ func newSource(arg string, config Config) (*source, error) {
 	}
 	s.locate(config)
 	return s, nil
+}
+
+// failing is the list of a source that can't be read. The mirror won't start, but first makes private what has closed.
+func failing(err error) func() ([]target, error) {
+	return func() ([]target, error) { return nil, err }
 }
 
 // locate sets id and dir, which follow from the label, and the runner that it has until the server knows better.
@@ -98,12 +108,17 @@ func only(t target) func() ([]target, error) {
 	return func() ([]target, error) { return []target{t}, nil }
 }
 
-// readFolder leaves out the mirror's own clones, which lie under data.
-func readFolder(path, data string) ([]target, error) {
-	found, err := gitpush.Discover([]string{path})
+// readFolder leaves out the mirror's own clones, which lie under its data folder.
+func (s *source) readFolder(ctx context.Context, config Config) ([]target, error) {
+	found, err := gitpush.Discover(ctx, []string{s.label})
+	if !s.lookedForLeftOut.Swap(true) {
+		if path := found.LeftOutRepo(ctx); path != "" && !isClone(path, config.Data) {
+			config.Log.Warn("the repositories in hidden or ignored folders are left out; to mirror one, give its path", "such as", path)
+		}
+	}
 	var targets []target
 	for _, repo := range found.Sources {
-		if repo.IsGit() && !isClone(repo.Path, data) {
+		if repo.IsGit() && !isClone(repo.Path, config.Data) {
 			targets = append(targets, target{name: repo.Name, path: repo.Path})
 		}
 	}

@@ -1,0 +1,249 @@
+package gitpush
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// Found is what Discover finds.
+type Found struct {
+	// Sources have names that differ in more than case.
+	Sources []*Source
+	// Loose lists the files that lie beside repositories, and so belong to none.
+	Loose []string
+	// hidden lists the hidden folders beside repositories, and workTrees those whose ignored folders were passed over too.
+	hidden, workTrees []string
+}
+
+// Notice is the lines that tell the user what was left out, or "". It may read all of the hidden and ignored folders.
+func (f *Found) Notice(ctx context.Context) (notice string) {
+	if len(f.Loose) > 0 {
+		notice = fmt.Sprintf("Left out %s lying beside the repositories, such as %q.\n", english.Plural(len(f.Loose), "file", ""), f.Loose[0])
+	}
+	if path := f.LeftOutRepo(ctx); path != "" {
+		notice += fmt.Sprintf("Left out the repositories in hidden or ignored folders, such as %q. To index one, give its path.\n", path)
+	}
+	return notice
+}
+
+// Discover opens each path as one source or, if git repositories lie under it, as those and the
+// plain folders beside them, each named by its path from there. Hidden plain folders are passed over.
+func Discover(ctx context.Context, paths []string) (Found, error) {
+	return newSurvey().discover(ctx, paths)
+}
+
+// DiscoverFor is Discover for a push, and keeps to the way in which the server has each folder.
+func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, error) {
+	s := newSurvey()
+	if slices.ContainsFunc(paths, isPlainFolder) {
+		if err := s.ask(ctx, c, paths); err != nil {
+			return Found{}, err
+		}
+	}
+	return s.discover(ctx, paths)
+}
+
+func isPlainFolder(path string) bool {
+	source, err := Open(path)
+	return err == nil && !source.IsGit()
+}
+
+// survey divides folders into sources. What the server has from a folder stays one source, whatever comes and goes in and around it.
+// Otherwise its repository would go stale, and its files would be pushed under other names, with other settings.
+type survey struct {
+	// folders are the places that the server has as plain folders, and repos those that it has as git repositories.
+	folders, repos map[string]bool
+	// split are the paths of the folders that have held repositories. One isn't taken whole while they are away.
+	split map[string]bool
+	// nested remembers the repositories inside each work tree, by its path.
+	nested map[string][]string
+}
+
+func newSurvey() *survey {
+	return &survey{folders: map[string]bool{}, repos: map[string]bool{}, split: map[string]bool{}, nested: map[string][]string{}}
+}
+
+// note takes in one of the server's repositories.
+func (s *survey) note(repo *api.Repo) {
+	place := ParseOrigin(repo.Source).Place
+	if isOfFolder(repo) {
+		s.folders[place] = true
+	} else if LastCommit(repo) != "" {
+		s.repos[place] = true
+	}
+}
+
+// ask notes what the server has. A token that can only push can't list that, and learns only of the paths themselves.
+func (s *survey) ask(ctx context.Context, c *client.Client, paths []string) error {
+	for repo, err := range c.Repos(ctx) {
+		if api.HasCode(err, api.CodeForbidden) {
+			return s.askByName(ctx, c, paths)
+		}
+		if err != nil {
+			return err
+		}
+		s.note(&repo)
+	}
+	return nil
+}
+
+func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string) error {
+	for _, path := range paths {
+		source, err := Open(path)
+		if err != nil {
+			return err
+		}
+		found, err := source.Locate(ctx, c)
+		if err != nil {
+			return err
+		}
+		if !found {
+			continue
+		}
+		repo, err := c.Repo(ctx, source.Name)
+		if err != nil {
+			return err
+		}
+		s.note(repo)
+	}
+	return nil
+}
+
+func (s *survey) hasFolder(path string) bool {
+	return len(s.folders) > 0 && s.folders[LocalPlace(path)]
+}
+
+// wasRepo reports a folder that the server has as a git repository. If it is none now, its push is refused.
+func (s *survey) wasRepo(path string) bool {
+	return len(s.repos) > 0 && s.repos[LocalPlace(path)] && !s.hasFolder(path)
+}
+
+func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
+	var found Found
+	for _, path := range paths {
+		root, err := Open(path)
+		if err != nil {
+			return Found{}, err
+		}
+		if root.IsGit() || s.wasRepo(root.Path) {
+			found.Sources = append(found.Sources, root)
+			continue
+		}
+		inside, err := s.search(root.Path)
+		if err != nil {
+			return Found{}, err
+		}
+		inside = s.divide(root.Path, inside)
+		for _, repo := range inside.repos {
+			found.workTrees = append(found.workTrees, s.withNested(ctx, repo)...)
+			found.Sources = append(found.Sources, openUnder(root.Path, s.withNested(ctx, repo))...)
+		}
+		for _, source := range openUnder(root.Path, inside.folders) {
+			if plain, isPlain := source.tree.(*folder); isPlain {
+				plain.apart = slices.DeleteFunc(slices.Clone(inside.repos), func(repo string) bool { return !isUnder(repo, source.Path) })
+			}
+			found.Sources = append(found.Sources, source)
+		}
+		found.Loose = append(found.Loose, inside.loose...)
+		found.hidden = append(found.hidden, inside.hidden...)
+	}
+	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
+	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
+	separateNames(found.Sources)
+	introducePeers(found.Sources)
+	return found, nil
+}
+
+func isUnder(path, dir string) bool { return strings.HasPrefix(path, dir+string(filepath.Separator)) }
+
+// openUnder opens what was found at or under a folder that the user named.
+func openUnder(root string, paths []string) (sources []*Source) {
+	for _, path := range paths {
+		source, err := Open(path)
+		if err != nil {
+			continue // It has just gone.
+		}
+		source.Name = nameUnder(root, path)
+		if plain, ok := source.tree.(*folder); ok {
+			plain.foundUnder = root
+		}
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+// contents is what lies under a plain folder.
+type contents struct {
+	// repos are the paths of its git repositories, at any depth, and folders of the plain folders that are sources.
+	repos, folders []string
+	// loose and hidden are the files and hidden folders that belong to no source.
+	loose, hidden []string
+	empty         bool
+}
+
+func (s *survey) search(dir string) (contents, error) {
+	children, err := os.ReadDir(dir)
+	if err != nil {
+		return contents{}, err
+	}
+	found := contents{empty: len(children) == 0}
+	for _, child := range children {
+		path := filepath.Join(dir, child.Name())
+		isHidden := strings.HasPrefix(child.Name(), ".")
+		switch {
+		// A link is followed only straight to a repository, so there are no cycles.
+		case (child.IsDir() || child.Type() == fs.ModeSymlink) && (isRepo(path) || s.wasRepo(path)):
+			found.repos = append(found.repos, path)
+		case isHidden && child.IsDir():
+			found.hidden = append(found.hidden, path)
+		case isHidden:
+		case !child.IsDir():
+			found.loose = append(found.loose, path)
+		case !isSpurData(path):
+			found.add(s.searchFolder(path))
+		}
+	}
+	return found, nil
+}
+
+func (s *survey) searchFolder(path string) contents {
+	inside, err := s.search(path)
+	switch {
+	case err != nil:
+		return contents{folders: []string{path}} // Its push will say that it can't be read, and spare the others.
+	case inside.empty && !s.hasFolder(path):
+		return contents{} // An empty folder becomes a repository only if the user names it.
+	}
+	return s.divide(path, inside)
+}
+
+func (c *contents) add(more contents) {
+	c.repos, c.folders = append(c.repos, more.repos...), append(c.folders, more.folders...)
+	c.loose, c.hidden = append(c.loose, more.loose...), append(c.hidden, more.hidden...)
+}
+
+// divide decides whether a plain folder is one source. If so, the folders under it are sources too only if the server has them.
+func (s *survey) divide(dir string, inside contents) contents {
+	if (len(inside.repos) > 0 || s.split[dir]) && !s.hasFolder(dir) {
+		s.split[dir] = true
+		return inside
+	}
+	known := slices.DeleteFunc(inside.folders, func(path string) bool { return !s.hasFolder(path) })
+	return contents{repos: inside.repos, folders: append(known, dir)}
+}
+
+func isRepo(path string) bool {
+	_, ok := git.Find(path)
+	return ok
+}

@@ -1,0 +1,90 @@
+package gitpush
+
+import (
+	"context"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// withNested returns a repository's path, and those of the repositories inside its work tree. It leaves out
+// submodules, and what lies in an ignored or hidden folder, which is mostly a build's dependencies or a cache.
+func (s *survey) withNested(ctx context.Context, path string) []string {
+	if all, isKnown := s.nested[path]; isKnown {
+		return all
+	}
+	all := []string{path}
+	for _, inner := range untrackedRepos(ctx, path) {
+		if !strings.Contains("/"+filepath.Dir(inner)+"/", "/.") || filepath.Dir(inner) == "." {
+			all = append(all, s.withNested(ctx, filepath.Join(path, inner))...)
+		}
+	}
+	s.nested[path] = all
+	return all
+}
+
+// untrackedRepos returns the repositories inside a work tree that git neither tracks nor ignores, by their paths from there.
+func untrackedRepos(ctx context.Context, workTree string) (repos []string) {
+	for _, name := range untracked(ctx, workTree) {
+		// Git lists a work tree as a folder, and a bare repository file by file.
+		dir, file := filepath.Split(name)
+		isPartOfLast := len(repos) > 0 && isUnder(name, repos[len(repos)-1])
+		if dir != "" && !isPartOfLast && (file == "" || file == "HEAD") && isRepo(filepath.Join(workTree, dir)) {
+			repos = append(repos, filepath.Clean(dir))
+		}
+	}
+	return repos
+}
+
+// untracked lists such files of a work tree. A bare repository has none, and a damaged one is left for its own push to report.
+func untracked(ctx context.Context, workTree string, options ...string) []string {
+	repo, found := git.Find(workTree)
+	if !found || repo.Dir == workTree {
+		return nil
+	}
+	repo.Env = []string{"GIT_WORK_TREE=" + workTree}
+	list := repo.Command(ctx, append([]string{"ls-files", "-z", "--others", "--exclude-standard"}, options...)...)
+	list.Dir = workTree
+	names, _ := list.Output()
+	return strings.FieldsFunc(string(names), func(c rune) bool { return c == 0 })
+}
+
+// LeftOutRepo returns the path of a repository that was passed over, as it lies in a hidden or ignored folder. It is "" if there is none.
+func (f *Found) LeftOutRepo(ctx context.Context) string {
+	if path := f.repoUnder(ctx, f.hidden); path != "" {
+		return path
+	}
+	for _, workTree := range f.workTrees {
+		folders := untrackedRepos(ctx, workTree)
+		folders = append(folders, untracked(ctx, workTree, "--ignored", "--directory")...)
+		for i, name := range folders {
+			folders[i] = filepath.Join(workTree, name)
+		}
+		if path := f.repoUnder(ctx, folders); path != "" {
+			return path
+		}
+	}
+	return ""
+}
+
+// repoUnder returns the first repository at or under the folders that is no source, or "".
+func (f *Found) repoUnder(ctx context.Context, folders []string) (first string) {
+	visit := func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case first != "" || ctx.Err() != nil:
+			return fs.SkipAll
+		case err != nil || !entry.IsDir() || !isRepo(path):
+			return nil // What can't be read can't be pushed either.
+		case !slices.ContainsFunc(f.Sources, func(s *Source) bool { return s.Path == path }):
+			first = path
+		}
+		return fs.SkipDir
+	}
+	for _, dir := range folders {
+		_ = filepath.WalkDir(dir, visit) // visit returns no error.
+	}
+	return first
+}
