@@ -10,6 +10,10 @@ import (
 
 func TestFormerNames(t *testing.T) {
 	c := start(t)
+	for _, name := range []string{"deleted", "forgotten"} {
+		c.ok(root, "PUT repos/acme/"+name, `{"source": "`+name+`"}`)
+		c.ok(root, "DELETE repos/acme/"+name, "") // The next deletion replaces its row.
+	}
 	for _, name := range []string{"renamed", "moved", "deleted", "forgotten", "back"} {
 		c.ok(root, "PUT repos/acme/"+name, `{"source": "`+name+`"}`)
 	}

@@ -21,6 +21,25 @@ func (t *txn) keepFormerName(repo *wire.Repo, deleted bool) {
 	t.put(formerNamesOf(repo.Name).id(repo.Id), former)
 }
 
+// dropEarlierDeletions is called before a repository is deleted. It removes the rows of those that had its name
+// and source and are gone, so that a source that is deleted and pushed over and over keeps one row.
+func (t *txn) dropEarlierDeletions(repo *wire.Repo) {
+	if repo.Source == "" || !t.since(4) {
+		return
+	}
+	var gone []uint32
+	for _, value := range t.under(formerNamesOf(repo.Name)) {
+		former := &wire.FormerName{}
+		t.decode(value, former)
+		if former.Deleted && former.Source == repo.Source {
+			gone = append(gone, former.Repo)
+		}
+	}
+	for _, id := range gone {
+		t.delete(formerNamesOf(repo.Name).id(id))
+	}
+}
+
 // ListFormerNames returns the next deletions, and renames of repositories that still exist. A page may be short or empty.
 func (v *View) ListFormerNames(req *wire.ListFormerNamesRequest) *wire.ListFormerNamesResponse {
 	wanted := in(tableFormerName)

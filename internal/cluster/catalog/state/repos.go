@@ -155,6 +155,7 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 	if err := checkPrecondition(required, c.Name, true, repo.Version); err != nil {
 		return err
 	}
+	t.dropEarlierDeletions(repo)
 	if !c.Forget {
 		t.keepFormerName(repo, true)
 	}
