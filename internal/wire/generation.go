@@ -24,11 +24,6 @@ type Point struct {
 	Epoch, Hash uint64
 }
 
-// Point returns the point of the access epoch.
-func (b *BeginResponse) Point() Point {
-	return Point{Cluster: b.Cluster, Epoch: b.View.GetAccessEpoch(), Hash: b.View.GetAccessHash()}
-}
-
 // Snapshot returns the point of the content epoch.
 func (b *BeginResponse) Snapshot() Point {
 	return Point{Cluster: b.Cluster, Epoch: b.View.GetContentEpoch(), Hash: b.ContentHash}
@@ -38,3 +33,6 @@ func (b *BeginResponse) Snapshot() Point {
 func (r *GetRepoResponse) Point() Point {
 	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash}
 }
+
+// Enforced returns the access epoch of searches, up to which every loss of access holds.
+func (m *Meta) Enforced() uint64 { return max(m.GetVisible(), m.GetAccessEpoch()) }

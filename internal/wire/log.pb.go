@@ -37,8 +37,10 @@ type Batch struct {
 	Cluster  *Cluster   `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The leader's decisions, applied after the commands. Zero means no change.
-	Publish         []uint64     `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
-	Visible         uint64       `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
+	Publish []uint64 `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
+	Visible uint64   `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
+	// Set while visible waits for shards that rewrite a repository. See Meta.
+	AccessEpoch     uint64       `protobuf:"varint,160,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
 	SnapshotHorizon uint64       `protobuf:"varint,8,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
 	ObjectHorizon   uint64       `protobuf:"varint,9,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
 	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -153,6 +155,13 @@ func (x *Batch) GetPublish() []uint64 {
 func (x *Batch) GetVisible() uint64 {
 	if x != nil {
 		return x.Visible
+	}
+	return 0
+}
+
+func (x *Batch) GetAccessEpoch() uint64 {
+	if x != nil {
+		return x.AccessEpoch
 	}
 	return 0
 }
@@ -4249,14 +4258,16 @@ func (x *PushRow) GetSharesHolds() bool {
 
 // Meta is the catalog's row for its own position and counters.
 type Meta struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Cluster         *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Hash            []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Leader          string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Visible         uint64                 `protobuf:"varint,5,opt,name=visible,proto3" json:"visible,omitempty"`
-	SnapshotHorizon uint64                 `protobuf:"varint,6,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
-	ObjectHorizon   uint64                 `protobuf:"varint,7,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash    []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Leader  string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Visible uint64                 `protobuf:"varint,5,opt,name=visible,proto3" json:"visible,omitempty"`
+	// If it is past visible, searches leave out what their callers can no longer read at this epoch.
+	AccessEpoch     uint64 `protobuf:"varint,160,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
+	SnapshotHorizon uint64 `protobuf:"varint,6,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
+	ObjectHorizon   uint64 `protobuf:"varint,7,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
 	// Updates up to here are no longer kept.
 	LogFloor  uint64 `protobuf:"varint,8,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
 	MapEpoch  uint64 `protobuf:"varint,9,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
@@ -4372,6 +4383,13 @@ func (x *Meta) GetLeader() string {
 func (x *Meta) GetVisible() uint64 {
 	if x != nil {
 		return x.Visible
+	}
+	return 0
+}
+
+func (x *Meta) GetAccessEpoch() uint64 {
+	if x != nil {
+		return x.AccessEpoch
 	}
 	return 0
 }
@@ -5063,7 +5081,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xd1\x06\n" +
+	"\tlog.proto\x12\x04spur\"\xf5\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5073,7 +5091,8 @@ const file_log_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\v2\r.spur.ClusterR\acluster\x12)\n" +
 	"\bcommands\x18\x05 \x03(\v2\r.spur.CommandR\bcommands\x12\x18\n" +
 	"\apublish\x18\x06 \x03(\x04R\apublish\x12\x18\n" +
-	"\avisible\x18\a \x01(\x04R\avisible\x12)\n" +
+	"\avisible\x18\a \x01(\x04R\avisible\x12\"\n" +
+	"\faccess_epoch\x18\xa0\x01 \x01(\x04R\vaccessEpoch\x12)\n" +
 	"\x10snapshot_horizon\x18\b \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\t \x01(\x04R\robjectHorizon\x12 \n" +
 	"\x05nodes\x18\n" +
@@ -5450,13 +5469,14 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\x91\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xb5\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x18\n" +
-	"\avisible\x18\x05 \x01(\x04R\avisible\x12)\n" +
+	"\avisible\x18\x05 \x01(\x04R\avisible\x12\"\n" +
+	"\faccess_epoch\x18\xa0\x01 \x01(\x04R\vaccessEpoch\x12)\n" +
 	"\x10snapshot_horizon\x18\x06 \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\a \x01(\x04R\robjectHorizon\x12\x1b\n" +
 	"\tlog_floor\x18\b \x01(\x04R\blogFloor\x12\x1b\n" +

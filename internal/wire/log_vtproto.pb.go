@@ -49,6 +49,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccessEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessEpoch))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Ailing {
 		i--
 		if m.Ailing {
@@ -3956,6 +3963,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccessEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessEpoch))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Ailing {
 		i--
 		if m.Ailing {
@@ -4811,6 +4825,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.Ailing {
 		n += 3
+	}
+	if m.AccessEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6448,6 +6465,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Ailing {
 		n += 3
 	}
+	if m.AccessEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7436,6 +7456,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ailing = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)
+			}
+			m.AccessEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17073,6 +17112,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ailing = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)
+			}
+			m.AccessEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -238,9 +238,29 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	changesSource := cmd.GetAccept().GetRepeat() && result.Version != 0
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
-		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })
+		err = r.until(ctx, func() bool {
+			meta := r.state.Meta()
+			return meta.Visible >= due || meta.Enforced() >= due && r.needsNoRewrite(cmd, result)
+		})
 	}
 	return result, err
+}
+
+// needsNoRewrite reports whether a write holds in searches from its epoch being enforced, without that being visible.
+func (r *replica) needsNoRewrite(cmd *wire.Command, result *wire.Result) (holds bool) {
+	switch {
+	case result.Refusal != nil:
+		return false
+	case cmd.GetChangeTeam() != nil:
+		return len(cmd.GetChangeTeam().Add) == 0
+	case cmd.GetSetRepo() != nil:
+		err := r.read(func(v *state.View) error {
+			holds = v.NeedsNoRewrite(result.Repo)
+			return nil
+		})
+		return holds && err == nil
+	}
+	return cmd.GetDeleteRepo() != nil
 }
 
 func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {

@@ -44,7 +44,7 @@ func (s *Server) status(c *call) error {
 	// If no search could begin, no replica answers at this point either, and every host with shards is needed.
 	point := wire.Point{Cluster: now.Cluster, Epoch: now.Visible}
 	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err == nil {
-		point = begun.Point()
+		point = begun.Snapshot()
 	}
 	shards := s.cfg.Survey(c.r.Context(), point)
 	status := api.Status{
@@ -132,6 +132,6 @@ func (s *Server) serving(ctx context.Context, begun *wire.BeginResponse) uint32 
 		return 0
 	}
 	// No repository has id 0, so this costs a shard nothing.
-	digest, _ := s.cfg.Searcher.Digest(ctx, begun.Point(), 0, 0)
+	digest, _ := s.cfg.Searcher.Digest(ctx, begun.Snapshot(), 0, 0)
 	return min(status.Serving, uint32(len(digest.GetAnswered())))
 }

@@ -101,7 +101,7 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 	if err != nil {
 		return nil, err
 	}
-	r := in.newReferences(Sender{Owners: owners}, now.Point())
+	r := in.newReferences(Sender{Owners: owners}, now.Snapshot())
 	for _, id := range ids {
 		r.need(ctx, id)
 	}

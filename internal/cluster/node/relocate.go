@@ -107,7 +107,7 @@ func (h *host) pinVisible(ctx context.Context) (wire.Point, error) {
 	if err != nil {
 		return wire.Point{}, err
 	}
-	at := begun.Point()
+	at := begun.Snapshot()
 	if at.Cluster.History() != h.feed.history {
 		return at, errors.New("searches are in another history")
 	}

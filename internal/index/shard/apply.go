@@ -44,6 +44,7 @@ func (s *Shard) Apply(step Step) error {
 	}
 	c := change{Shard: s, step: step}
 	defer func() { letGo(c.made) }()
+	defer s.rewriting.Store(false)
 	if err := locations.Guard(c.prepare); err != nil {
 		return fmt.Errorf("epoch %d: %w", step.Epoch, s.current.stack.Diagnose(err))
 	}
@@ -86,10 +87,14 @@ type change struct {
 
 func (c *change) prepare() error {
 	for i, a := range c.step.Access {
-		c.changeAccess(a, c.step.Access[i+1:])
+		if err := c.changeAccess(a, c.step.Access[i+1:]); err != nil {
+			return err
+		}
 	}
 	for _, repo := range c.step.Cleared {
-		c.changeAccess(&wire.AccessChange{Repo: repo}, nil)
+		if err := c.changeAccess(&wire.AccessChange{Repo: repo}, nil); err != nil {
+			return err
+		}
 	}
 	for _, seq := range c.step.Published {
 		if err := c.publish(seq); err != nil {
@@ -111,21 +116,36 @@ func (c *change) prepare() error {
 
 // changeAccess gives each live location of a repository an event with its new Word,
 // which for a deletion is a tombstone.
-func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) {
+func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) error {
 	word, checked := access.Word(a.Word), false
 	owner := c.table.Owner(word)
 	for at := range c.current.stack.LiveIn(latest, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, a.Repo) }) {
 		if !checked && slices.ContainsFunc(later, func(b *wire.AccessChange) bool { return b.Repo == a.Repo }) {
-			return
+			return nil
 		}
 		checked = true
 		if at.Word() != word || at.Owner() != owner {
 			e := at.Event()
 			e.Withdraws = !word.IsPublic() && word.List() != e.Word.List()
 			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
-			c.loose = append(c.loose, e)
+			if err := c.rewrite(e); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// rewrite adds one of any number of events. Their memory is bounded, since they become a run whenever they are many.
+func (c *change) rewrite(e locations.Event) error {
+	c.loose = append(c.loose, e)
+	if len(c.loose) >= maxLooseEvents {
+		c.rewriting.Store(true)
+	}
+	if len(c.loose) < eventsPerRun {
+		return nil
+	}
+	return c.seal()
 }
 
 // pendingPush returns a push if it is still pending after the step's changes of access.
@@ -159,17 +179,19 @@ func (c *change) publish(seq uint64) error {
 	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
 	c.auditDue = c.auditDue || p.word.IsPublic() && !word.IsPublic() // Its content was staged in public partitions.
-	add := func(e locations.Event) {
+	published := func(e locations.Event) locations.Event {
 		e.Epoch = c.step.Epoch
 		if e.Word != 0 {
 			e.Word, e.Owner = word, owner
 		}
-		c.loose = append(c.loose, e)
+		return e
 	}
 	for _, r := range p.runs {
 		if word != p.word || owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
 			for e := range r.Events() {
-				add(e)
+				if err := c.rewrite(published(e)); err != nil {
+					return err
+				}
 			}
 			continue
 		}
@@ -180,7 +202,7 @@ func (c *change) publish(seq uint64) error {
 		c.added = append(c.added, r)
 	}
 	for _, e := range p.loose {
-		add(e)
+		c.loose = append(c.loose, published(e))
 	}
 	return nil
 }

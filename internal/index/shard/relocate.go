@@ -8,9 +8,6 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 )
 
-// relocatedAtOnce files take about 50 MB on their way into a run.
-const relocatedAtOnce = 1 << 18
-
 // Relocator gives a salvaged shard that has lost its locations those of the repositories' trees.
 //
 // A tree may be of any epoch from the shard's own on. Its files whose content the shard has are taken
@@ -32,7 +29,7 @@ func (r *Relocator) Add(ctx context.Context, file locations.Event, epoch uint64)
 	file.Path, file.Epoch = slices.Clone(file.Path), r.shard.progress.Epoch
 	file.Word, file.Owner = r.shard.wordAt(file.Repo, epoch)
 	r.waiting = append(r.waiting, file)
-	if len(r.waiting) < relocatedAtOnce {
+	if len(r.waiting) < eventsPerRun {
 		return nil
 	}
 	return r.shard.call(ctx, r.flush)

@@ -116,7 +116,9 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 			c := change{Shard: s, step: Step{Position: s.progress.Position}}
 			defer func() { letGo(c.made) }()
 			for _, repo := range loss.Repos {
-				c.changeAccess(&wire.AccessChange{Repo: repo}, nil)
+				if err := c.changeAccess(&wire.AccessChange{Repo: repo}, nil); err != nil {
+					return err
+				}
 			}
 			if err := c.seal(); err != nil {
 				return err

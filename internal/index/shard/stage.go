@@ -33,6 +33,8 @@ const (
 	maxUnwritten = 8 * segment.BufferedText
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
 	maxLooseEvents = 2048
+	// eventsPerRun take about 50 MB on their way into a run. It is for work that makes any number.
+	eventsPerRun = 1 << 18
 )
 
 // largeBatches bounds the memory of the large batches that a process has begun. More at once would be no quicker.

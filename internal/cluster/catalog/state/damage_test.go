@@ -81,12 +81,12 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	require.True(t, damaged(0))
 }
 
-// pushBundle accepts a push of o/r on shard 0, and returns what a replica that can't read it reports.
-func (h *history) pushBundle(commit *wire.Commit) *wire.LostPush {
-	before, bundle := h.repo("o/r"), h.newObject("bundle")
+// pushBundle accepts a push on shard 0, and returns what a replica that can't read it reports.
+func (h *history) pushBundle(name string, commit *wire.Commit) *wire.LostPush {
+	before, bundle := h.repo(name), h.newObject("bundle")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
-		Name: "o/r", Repo: before.Id, PushNumber: before.Acknowledged.GetNumber(), Commit: commit, Replaces: commit.RefillOf != 0,
-		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
+		Name: name, Repo: before.Id, PushNumber: before.Acknowledged.GetNumber(), Commit: commit, Replaces: commit.RefillOf != 0,
+		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)), SelfContained: true,
 	}}})
 	return &wire.LostPush{Seq: h.Meta().LastPush, Repo: before.Id, Bundles: []string{bundle}}
 }
@@ -94,7 +94,7 @@ func (h *history) pushBundle(commit *wire.Commit) *wire.LostPush {
 func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/r"))
-	first, second := h.pushBundle(&wire.Commit{Id: "c1"}), h.pushBundle(&wire.Commit{Id: "c2"})
+	first, second := h.pushBundle("o/r", &wire.Commit{Id: "c1"}), h.pushBundle("o/r", &wire.Commit{Id: "c2"})
 	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}, LostPushes: []*wire.LostPush{first}})
 	h.view(func(v *View) {
 		require.True(t, v.GivenUp(first))
@@ -107,7 +107,7 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 		require.EqualValues(t, 7, v.keptBundles(1)[0].Salt)
 	})
 
-	h.publish(h.pushBundle(&wire.Commit{Id: "c2", RefillOf: 2}).Seq)
+	h.publish(h.pushBundle("o/r", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
 	refilled := h.Meta().Epoch
 	h.forgetThePast()
 	h.view(func(v *View) {
@@ -118,10 +118,23 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 	})
 }
 
+func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
+	refill := h.pushBundle("o/r", &wire.Commit{Id: "c1", RefillOf: 1})
+	h.publish(refill.Seq)
+	refill.Bundles = lost.Bundles
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{refill}})
+	h.forgetThePast()
+	h.view(func(v *View) { require.True(t, v.isKeptForRefill(lost.Bundles[0])) })
+}
+
 func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:u"))
-	before := h.pushBundle(&wire.Commit{Id: "c1"})
+	before := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
 	h.publish(before.Seq)
 	first := h.begin("u", "word", 0)
 	nextPage := func(user, text string) (err error) {
@@ -133,7 +146,7 @@ func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
 		})
 		return err
 	}
-	after := h.pushBundle(&wire.Commit{Id: "c2"})
+	after := h.pushBundle("o/r", &wire.Commit{Id: "c2"})
 	h.publish(after.Seq)
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{after}})
 	require.NoError(t, nextPage("u", "word"))

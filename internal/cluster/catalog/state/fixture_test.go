@@ -50,6 +50,15 @@ func useNewestFormat(h *history) {
 	repeat := &wire.Accept{Name: repo.Name, Repo: repo.Id, PushNumber: repo.Acknowledged.Number, Commit: repo.Acknowledged, Repeat: true, Source: "taken"}
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: repeat}, Store: new(uint64(marker))}, addToken("gil's", "gil"))
 
+	// A repository that loses a push, takes another and is refilled, and one that still keeps its bundle.
+	h.write(&wire.Batch{}, setPublic("four/healed"), setPublic("four/damaged"))
+	for _, name := range []string{"four/healed", "four/damaged"} {
+		lost := h.pushBundle(name, &wire.Commit{Id: "c1"})
+		h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}, Publish: []uint64{lost.Seq}, AccessEpoch: h.Meta().Epoch})
+		h.publish(h.pushBundle(name, &wire.Commit{Id: "c2"}).Seq)
+	}
+	h.publish(h.pushBundle("four/healed", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
+
 	// A report of an entry that the log does have changes nothing.
 	report := &wire.ReportLostEntry{Epoch: h.Meta().Epoch, Hash: shortHash(h.Meta())}
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: report}},
