@@ -8,6 +8,7 @@ That can also leave a location that had been removed, and so move a file ahead o
 
 **Fix.** A repository's damage records the first push that it lost, and no earlier one may be skipped until the log says so too. If that push was published after the snapshot, shards still have what the cursor needs.
 Otherwise the cursor gets 410, but only if the caller could read that repository and the query doesn't rule it out.
+So it does if the repository was damaged, healed and damaged again. A tester of operations found that this repeated files too, since the second damage hid when the first had come.
 
 Keeping the locations of lost content would have kept the cursor, but a blob with a location is taken to have its content everywhere else, and a skipped push can't be put back.
 Ending every cursor at any loss was simpler, and would have ended those that are still right.

@@ -7,7 +7,8 @@ Restored, that backup had lost both. So had the cluster if its shards' disks wer
 
 **Fix.** The entry that publishes a refill asks its shards for new checkpoints, until both that are kept are past it. Meanwhile their replicas offer no content to pushes, and a backup won't end on such a state.
 It does so for every refill, since content on a replica that has come back may be in no store either.
+The same tester then showed it with no refill: shards that had applied a bundle went on offering its content after another shard had given it up. So the loss of a bundle does the same for its repositories' shards.
 
-**Test.** `TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository`. Nothing but the tester's script tries a push and a backup in those seconds.
+**Test.** `TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository` and `TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain`. Nothing but the tester's script tries a backup in those seconds.
 
-**Cost.** Two checkpoints of each shard that a refill touches. Until they are done, pushes upload more, and a backup may have to be run again.
+**Cost.** Two checkpoints of each shard that a refill or a lost bundle touches. Until they are done, pushes upload more, and a backup may have to be run again.

@@ -3192,8 +3192,8 @@ type Renewal struct {
 	ByAnyReplica bool     `protobuf:"varint,3,opt,name=by_any_replica,json=byAnyReplica,proto3" json:"by_any_replica,omitempty"`
 	// The leader has found that no copy of the shard is whole.
 	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	// The epoch that last published a refill, or zero. It is at most through, and goes with it.
-	Refilled      uint64 `protobuf:"varint,5,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	// If not zero, replicas may have content from up to this epoch that the store can't give. It is at most through, and goes with it.
+	Unstored      uint64 `protobuf:"varint,5,opt,name=unstored,proto3" json:"unstored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3256,9 +3256,9 @@ func (x *Renewal) GetLost() bool {
 	return false
 }
 
-func (x *Renewal) GetRefilled() uint64 {
+func (x *Renewal) GetUnstored() uint64 {
 	if x != nil {
-		return x.Refilled
+		return x.Unstored
 	}
 	return 0
 }
@@ -4625,6 +4625,8 @@ type Update struct {
 	Cleared []uint32 `protobuf:"varint,24,rep,packed,name=cleared,proto3" json:"cleared,omitempty"`
 	// Shards that need a new checkpoint now.
 	Renew []uint32 `protobuf:"varint,25,rep,packed,name=renew,proto3" json:"renew,omitempty"`
+	// It has set Renewal.unstored for some of those.
+	Unstored bool `protobuf:"varint,160,opt,name=unstored,proto3" json:"unstored,omitempty"`
 	// If set, accepted and published have lost the pushes that touch none of these shards. Sorted.
 	// All other shards have later checkpoints, which their replicas must restore.
 	OnlyFor []uint32 `protobuf:"varint,26,rep,packed,name=only_for,json=onlyFor,proto3" json:"only_for,omitempty"`
@@ -4755,6 +4757,13 @@ func (x *Update) GetRenew() []uint32 {
 		return x.Renew
 	}
 	return nil
+}
+
+func (x *Update) GetUnstored() bool {
+	if x != nil {
+		return x.Unstored
+	}
+	return false
 }
 
 func (x *Update) GetOnlyFor() []uint32 {
@@ -5381,7 +5390,7 @@ const file_log_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
 	"\x0eby_any_replica\x18\x03 \x01(\bR\fbyAnyReplica\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
-	"\brefilled\x18\x05 \x01(\x04R\brefilled\"J\n" +
+	"\bunstored\x18\x05 \x01(\x04R\bunstored\"J\n" +
 	"\bLostPush\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x18\n" +
@@ -5513,7 +5522,7 @@ const file_log_proto_rawDesc = "" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xdd\x03\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xfa\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -5529,7 +5538,8 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\x04R\tpublished\x12\x18\n" +
 	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x18\n" +
 	"\acleared\x18\x18 \x03(\rR\acleared\x12\x14\n" +
-	"\x05renew\x18\x19 \x03(\rR\x05renew\x12\x19\n" +
+	"\x05renew\x18\x19 \x03(\rR\x05renew\x12\x1b\n" +
+	"\bunstored\x18\xa0\x01 \x01(\bR\bunstored\x12\x19\n" +
 	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x17\n" +
 	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\"6\n" +

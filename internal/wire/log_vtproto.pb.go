@@ -3031,8 +3031,8 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Refilled != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refilled))
+	if m.Unstored != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unstored))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4268,6 +4268,18 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unstored {
+		i--
+		if m.Unstored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Writer != 0 {
 		i -= 8
@@ -5989,8 +6001,8 @@ func (m *Renewal) SizeVT() (n int) {
 	if m.Lost {
 		n += 2
 	}
-	if m.Refilled != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refilled))
+	if m.Unstored != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unstored))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6550,6 +6562,9 @@ func (m *Update) SizeVT() (n int) {
 	}
 	if m.Writer != 0 {
 		n += 10
+	}
+	if m.Unstored {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14099,9 +14114,9 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			m.Lost = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Refilled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstored", wireType)
 			}
-			m.Refilled = 0
+			m.Unstored = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14111,7 +14126,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Refilled |= uint64(b&0x7F) << shift
+				m.Unstored |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17723,6 +17738,26 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Writer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,6 +100,7 @@ func TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush(t *testing.T) {
 	again := contract.File{Path: "again.txt", Content: "needle again\n"}
 	require.False(t, c.push(contract.Push{Repo: "o/secret", Commit: "4", Base: new("3"), Files: []contract.File{again}, Wait: true}).Searchable)
 	w["o/secret"] = append(w["o/secret"], again)
+	c.awaitOffered(w["o/both"][0])
 	missing, err := c.admin.MissingBlobs(ctx, copied.Blob, contract.BlobID(w["o/both"][0].Content))
 	require.NoError(t, err)
 	require.Equal(t, []string{copied.Blob}, missing)

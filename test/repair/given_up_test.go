@@ -64,6 +64,14 @@ func TestAReplicaThatReturnsHealsWhatWasGivenUp(t *testing.T) {
 	}
 }
 
+// awaitOffered waits until a push may name a file by its id, which it can't while that shard's content may be in no store.
+func (c *cluster) awaitOffered(file contract.File) {
+	c.Await("content to be offered to pushes", func(ctx context.Context) error {
+		missing, err := c.admin.MissingBlobs(ctx, contract.BlobID(file.Content))
+		return errors.Join(err, none(missing))
+	})
+}
+
 // failFor makes objects unreadable until the function that it returns is called.
 func (c *cluster) failFor(paths ...string) (mend func()) {
 	saved := map[string]string{}
@@ -149,13 +157,37 @@ func TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository(t *testing.T
 	c.restart(harness.Gateway)
 	process.Start()
 	c.awaitFiles(w)
+	c.awaitOffered(w["o/first"][0])
+	c.awaitOffered(w["o/second"][0])
 	c.awaitRepaired()
-	c.Await("its content to be offered to pushes", func(ctx context.Context) error {
-		missing, err := c.admin.MissingBlobs(ctx, contract.BlobID(w["o/first"][0].Content))
-		return errors.Join(err, none(missing))
-	})
 	c.wipe(process)
 	c.requireAll(w)
+}
+
+func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	w := c.fill()
+	process := c.Members(harness.Shard)[0]
+	// Only the first shard has yet to apply the push when its bundle is lost.
+	process.Stop()
+	behind := filepath.Join(t.TempDir(), "behind")
+	require.NoError(t, os.CopyFS(behind, os.DirFS(filepath.Join(process.Dir, "shard-0"))))
+	process.Start()
+	old := files("old", 2)
+	lost := c.made("bundle", func() { c.pushFull("o/old", "1", old) })
+	process.Stop()
+	c.remove(append(lost, filepath.Join(process.Dir, "shard-0"))...)
+	require.NoError(t, os.CopyFS(filepath.Join(process.Dir, "shard-0"), os.DirFS(behind)))
+	c.restart(harness.Gateway)
+	process.Start()
+	c.requireAll(w, "o/old")
+
+	onSecondShard := old[len(old)-1]
+	c.awaitOffered(onSecondShard)
+	c.pushFull("o/new", "1", []contract.File{{Path: onSecondShard.Path, Blob: contract.BlobID(onSecondShard.Content)}})
+	w["o/new"] = []contract.File{onSecondShard}
+	c.wipe(process)
+	c.requireAll(w, "o/old")
 }
 
 func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {

@@ -55,7 +55,7 @@ func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update)
 		own := &wire.Update{
 			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Writer: u.Writer,
 			Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon, Lists: u.Lists, Access: u.Access,
-			Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
+			Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, Unstored: u.Unstored, OnlyFor: u.OnlyFor,
 		}
 		for i, push := range u.Accepted {
 			if u.shards[i].Intersects(shards) {

@@ -129,17 +129,17 @@ func (r *replica) renewCheckpoints() {
 		case <-r.ctx.Done():
 			return
 		}
-		refilledAt := r.refilledAt.Load()
+		unstored := r.unstored.Load()
 		kept, err := r.checkpoints(r.ctx)
-		if err == nil && kept.Head >= refilledAt {
+		if err == nil && kept.Head >= unstored {
 			why := kept.Renewal
-			if why.GetRefilled() == 0 {
-				r.refilledAt.CompareAndSwap(refilledAt, 0)
+			if why.GetUnstored() == 0 {
+				r.unstored.CompareAndSwap(unstored, 0)
 			}
 			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number))
 			if mayUpload {
 				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
-			} else if why.GetRefilled() == 0 {
+			} else if why.GetUnstored() == 0 {
 				continue
 			}
 		}

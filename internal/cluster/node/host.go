@@ -96,7 +96,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	}
 	r := newReplica(h, engine)
 	r.lastLoss.Store(kept.LastLoss)
-	r.refilledAt.Store(kept.Renewal.GetRefilled())
+	r.unstored.Store(kept.Renewal.GetUnstored())
 	if kept.Renewal != nil {
 		r.askToRenew()
 	}

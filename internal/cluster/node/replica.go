@@ -39,9 +39,8 @@ type replica struct {
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
 	lastLoss atomic.Uint64
-	// refilledAt is the epoch of a refill that the shard's checkpoints may not be past yet, or zero. Until they are,
-	// the store may lack some of the replica's content, so no push may name any by its id.
-	refilledAt atomic.Uint64
+	// unstored is not zero while wire.Renewal's may not be. No push may then name the replica's content by its id.
+	unstored atomic.Uint64
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}
 	obstructed wait.Signal
@@ -120,8 +119,8 @@ func (r *replica) receive(u update) {
 		Horizon:  u.SnapshotHorizon, Access: u.Access, Cleared: u.Cleared,
 	}}
 	if slices.Contains(u.Renew, r.number) {
-		if len(u.Cleared) > 0 {
-			r.refilledAt.Store(u.Epoch)
+		if u.Unstored {
+			r.unstored.Store(u.Epoch)
 		}
 		r.askToRenew()
 	}
@@ -197,7 +196,6 @@ func (r *replica) apply(s step) bool {
 // the push that brought the content may have been given up.
 func (r *replica) applyOrAwaitContent(s step) bool {
 	var lacking []*obstacle
-	borrowedFor := map[uint64]bool{}
 	defer func() {
 		for _, o := range lacking {
 			r.forget(o)
@@ -215,7 +213,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 				return err
 			}
 		}
-		err := r.applyOrBorrow(s, borrowedFor)
+		err := r.engine.Apply(s.Step)
 		gap, ok := errors.AsType[*shard.NoContentError](err)
 		if !ok {
 			return err

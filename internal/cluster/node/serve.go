@@ -111,7 +111,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch, req.Hash) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
-		if forPush := !req.Text && !req.Anywhere; forPush && r.refilledAt.Load() != 0 {
+		if forPush := !req.Text && !req.Anywhere; forPush && r.unstored.Load() != 0 {
 			found = nil
 		}
 		if err == nil {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -29,17 +28,8 @@ func (h *host) findSetAside(ctx context.Context, wants []*wire.Want) (found []*w
 	return found
 }
 
-// applyOrBorrow applies a step, with the content of the folders that were set aside if it needs that.
-func (r *replica) applyOrBorrow(s step, tried map[uint64]bool) error {
-	for {
-		err := r.engine.Apply(s.Step)
-		gap, lacks := errors.AsType[*shard.NoContentError](err)
-		if !lacks || tried[gap.Seq] || !aside.Has(r.dir) {
-			return err
-		}
-		if err := r.engine.BorrowFor(r.ctx, gap.Seq, aside.Places(r.dir)); err != nil {
-			return err
-		}
-		tried[gap.Seq] = true
-	}
+// borrow takes from the folders that were set aside the content that a push still lacks once its slices are staged. That is
+// part of staging, so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
+func (r *replica) borrow(s *staging) bool {
+	return r.retry(s.ctx, "borrow", func() error { return r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir)) })
 }

@@ -144,10 +144,11 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		return err
 	})
 	for _, s := range shares {
+		if staged && s.left.Add(-1) == 0 && r.borrow(s.staging) {
+			r.finish(s.staging)
+		}
 		if s.abandoned.Load() {
 			r.engine.Discard(s.push.Seq)
-		} else if staged && s.left.Add(-1) == 0 {
-			r.finish(s.staging)
 		}
 	}
 }

@@ -236,7 +236,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 		})
 	}
 	for shard := range v.Meta().Cluster.Shards {
-		c.noteUnstoredRefill(v, shard)
+		c.noteUnstored(v, shard)
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
 			c.shardOf[what] = shard
@@ -260,13 +260,13 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	return own, err
 }
 
-// noteUnstoredRefill has a backup go on to a later state if this one calls a repository healed, and may lack its content.
-func (c *copier) noteUnstoredRefill(v *state.View, shard uint32) {
-	refilled, kept := v.Renewal(&shard).GetRefilled(), v.Checkpoints(&shard)
-	if c.Restore || refilled == 0 || len(kept) > 0 && kept[0].Epoch >= refilled {
+// noteUnstored has a backup go on to a later state if a shard has content that this one's objects may lack, as just after a refill.
+func (c *copier) noteUnstored(v *state.View, shard uint32) {
+	unstored, kept := v.Renewal(&shard).GetUnstored(), v.Checkpoints(&shard)
+	if c.Restore || unstored == 0 || len(kept) > 0 && kept[0].Epoch >= unstored {
 		return
 	}
-	what := fmt.Sprintf("a checkpoint of shard %d with the repository that was healed at epoch %d", shard, refilled)
+	what := fmt.Sprintf("a checkpoint of shard %d from epoch %d on", shard, unstored)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.shardOf[what], c.lacking[what] = shard, errors.New(what)

@@ -63,12 +63,16 @@ func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) erro
 		if p == nil {
 			return nil
 		}
+		waiting := p.copyUnclassified()
+		if len(waiting) == 0 {
+			return nil
+		}
 		snap, err := s.snapshot()
 		if err != nil {
 			return err
 		}
 		defer snap.Release()
-		waiting, wanted := p.copyUnclassified(), map[blob.ID]*classifier{}
+		wanted := map[blob.ID]*classifier{}
 		var ops []*wire.Op
 		for id := range waiting {
 			wanted[id], ops = newClassifier(snap.version, id), append(ops, &wire.Op{Blob: id[:]})

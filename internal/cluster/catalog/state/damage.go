@@ -144,15 +144,12 @@ func (s *scope) damagedSince(head uint64) ([]byte, error) {
 			since.Add(repo)
 		}
 	}
-	for _, h := range s.damage.healedAfter(s.content) {
-		if h.epoch < s.damageRow(h.repo).GetMarkedEpoch() { // It was damaged before too.
-			since.Remove(h.repo)
-		}
-	}
-	for repo := range roaring.Values(since) {
-		if !s.isIntactAt(s.damageRow(repo), s.content) {
-			return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "a repository has lost data since the first page, which changes the order of results")
-		}
+	// The row of one that was healed in between says nothing of its earlier damage.
+	damagedTwice := slices.ContainsFunc(s.damage.healedAfter(s.content), func(h healing) bool {
+		return since.Contains(h.repo) && h.epoch < s.damageRow(h.repo).GetMarkedEpoch()
+	})
+	if damagedTwice || slices.ContainsFunc(since.ToArray(), s.mayHaveChanged) {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "a repository has lost data since the first page, which changes the order of results")
 	}
 	return wire.EncodeBitmap(since), nil
 }
@@ -162,13 +159,13 @@ func (s *scope) ranks(repo uint32) bool {
 	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && (!s.hasNames || s.namesAllow(repo))
 }
 
-// isIntactAt reports whether shards have a damaged repository's locations as they were at a snapshot, since all that it lost was published later.
-func (v *View) isIntactAt(row *wire.Damage, snapshot uint64) bool {
+// mayHaveChanged reports whether shards may lack some of a damaged repository as it was at the snapshot. They don't if all that it lost was published later.
+func (s *scope) mayHaveChanged(repo uint32) bool {
 	first := &wire.PushRow{}
-	if !awaitsFullPush(row) || !v.get(pushKey(row.FirstLost), first) {
-		return false
+	if !s.get(pushKey(s.damageRow(repo).GetFirstLost()), first) {
+		return true
 	}
-	return first.PublishedEpoch == 0 || first.PublishedEpoch > snapshot
+	return first.PublishedEpoch != 0 && first.PublishedEpoch <= s.content
 }
 
 func awaitsFullPush(row *wire.Damage) bool {
@@ -230,21 +227,31 @@ func (v *View) needsFullPush(repo uint32) bool {
 // GivenUp reports whether shards may go on without a push. Until a full push makes it needless, the log must first have kept its bundles.
 func (v *View) GivenUp(push *wire.LostPush) bool {
 	row := v.damageRow(push.Repo)
-	if push.Seq > row.GetThroughPush() {
+	if push.Seq > row.GetThroughPush() || push.Seq < row.GetFirstLost() {
 		return false
 	}
-	return !awaitsFullPush(row) || push.Seq >= row.FirstLost && len(v.unkept(push)) == 0
+	return !awaitsFullPush(row) || len(v.unkept(push)) == 0
 }
 
 // losePushes records the leader's finding that some pushes can't be read.
 func (t *txn) losePushes() {
-	lost := slices.DeleteFunc(slices.Clone(t.batch.LostPushes), t.GivenUp)
-	firstLost := map[uint32]uint64{}
-	for _, push := range lost {
+	firstLost, readElsewhere := map[uint32]uint64{}, roaring.New()
+	for _, push := range slices.DeleteFunc(slices.Clone(t.batch.LostPushes), t.GivenUp) {
+		if len(push.Bundles) > 0 {
+			readElsewhere.Or(ShardsOf(t.briefRepo(push.Repo, now)))
+		}
+		if row := t.damageRow(push.Repo); push.Seq <= row.GetThroughPush() && !awaitsFullPush(row) {
+			// A full push has replaced it, so it matters only to cursors.
+			row.FirstLost = min(row.FirstLost, push.Seq)
+			t.meta.LastLoss, t.meta.LastChange = t.meta.Epoch, t.meta.Epoch
+			t.put(damageKey(push.Repo), row)
+			continue
+		}
 		t.keepLost(push)
 		firstLost[push.Repo] = min(push.Seq, cmp.Or(firstLost[push.Repo], push.Seq))
 	}
 	t.markDamaged(slices.Collect(maps.Keys(firstLost)), firstLost)
+	t.renewUnstored(readElsewhere.ToArray())
 }
 
 // markDamaged takes the first push that each repository has lost. One that has none there may have lost any.

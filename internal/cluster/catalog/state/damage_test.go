@@ -114,7 +114,7 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 		require.Empty(t, v.keptBundles(1))
 		require.False(t, v.isKeptForRefill(first.Bundles[0]))
 		require.True(t, v.GivenUp(second), "a replica may replay the log")
-		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetRefilled())
+		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetUnstored())
 	})
 }
 
@@ -132,6 +132,12 @@ func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testin
 }
 
 func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
+	t.Run("it loses an earlier push", func(t *testing.T) { testCursorAfterLosses(t, false, false) })
+	t.Run("it does so once it is healed", func(t *testing.T) { testCursorAfterLosses(t, true, false) })
+	t.Run("it is healed and damaged again", func(t *testing.T) { testCursorAfterLosses(t, true, true) })
+}
+
+func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:u"))
 	before := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
@@ -150,12 +156,35 @@ func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
 	h.publish(after.Seq)
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{after}})
 	require.NoError(t, nextPage("u", "word"))
+	if heals {
+		h.publish(h.pushBundle("o/r", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
+		require.NoError(t, nextPage("u", "word"))
+	}
 
-	h.view(func(v *View) { require.False(t, v.GivenUp(&wire.LostPush{Seq: before.Seq, Repo: before.Repo})) })
-	h.write(&wire.Batch{LostPushes: []*wire.LostPush{before}})
+	lost := before
+	if losesALaterPush {
+		lost = h.pushBundle("o/r", &wire.Commit{Id: "c3"})
+	}
+	h.view(func(v *View) { require.False(t, v.GivenUp(&wire.LostPush{Seq: lost.Seq, Repo: lost.Repo})) })
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}})
+	h.view(func(v *View) {
+		require.True(t, v.GivenUp(lost))
+		require.Equal(t, !heals || losesALaterPush, v.needsFullPush(lost.Repo))
+	})
 	require.True(t, api.HasCode(nextPage("u", "word"), api.CodeSnapshotExpired))
 	require.NoError(t, nextPage("u", "word -repo:o/r"))
 	require.NoError(t, nextPage("stranger", "word"))
+}
+
+func TestShardsThatMayHaveReadALostBundleAreAskedForCheckpoints(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
+	for _, batch := range []*wire.Batch{{LostPushes: []*wire.LostPush{lost}}, {Publish: []uint64{lost.Seq}}} {
+		h.write(batch)
+		require.True(t, h.lastUpdate().Unstored)
+		h.view(func(v *View) { require.Equal(t, v.meta.Epoch, v.Renewal(new(uint32(0))).GetUnstored()) })
+	}
 }
 
 func TestARefillIsNoRivalToAClientsPush(t *testing.T) {

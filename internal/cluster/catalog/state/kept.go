@@ -39,6 +39,10 @@ func (t *txn) releaseKept(repo uint32) {
 	}
 }
 
+func (v *View) hasKept(repo uint32) bool {
+	return v.damage.current.Contains(repo) && len(v.keptBundles(repo)) > 0
+}
+
 func (v *View) keptBundles(repo uint32) (refs []*wire.BundleRef) {
 	for bundle := range v.under(in(tableKept).id(repo)) {
 		salt, _ := v.BundleSalt(string(bundle))

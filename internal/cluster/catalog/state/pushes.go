@@ -303,8 +303,9 @@ func (t *txn) publish(seq uint64) {
 	t.settle(push)
 	t.keepForLag(push)
 	t.update.Published = append(t.update.Published, seq)
-	if push.Commit.RefillOf != 0 {
-		t.renewAfterRefill(push)
+	// A refill may name content that only a replica's disk has, and some replicas may have read a bundle that is now lost.
+	if push.Commit.RefillOf != 0 || t.hasKept(repo.Id) && seq <= t.damageRow(repo.Id).GetThroughPush() {
+		t.renewUnstored(push.Shards)
 	}
 }
 

@@ -78,10 +78,11 @@ func (t *txn) loseShards() {
 	}
 }
 
-// renewAfterRefill asks for checkpoints past a refill, which may have named content that only a replica's disk has.
-func (t *txn) renewAfterRefill(push *Pending) {
-	for _, shard := range push.Shards {
-		t.changeRenewal(&shard, func(row *wire.Renewal) { row.Through, row.Refilled = t.meta.Epoch, t.meta.Epoch })
+// renewUnstored asks for checkpoints past this entry, of shards whose replicas may have content that the store can't give.
+func (t *txn) renewUnstored(shards []uint32) {
+	for _, shard := range shards {
+		t.changeRenewal(&shard, func(row *wire.Renewal) { row.Through, row.Unstored = t.meta.Epoch, t.meta.Epoch })
+		t.update.Unstored = true
 	}
 }
 
@@ -92,7 +93,7 @@ func (t *txn) changeRenewal(shard *uint32, change func(*wire.Renewal)) {
 	change(row)
 	row.BadFiles = slices.DeleteFunc(row.BadFiles, func(id string) bool { return !wire.ListsFile(kept, id) })
 	if len(kept) > 0 && kept[len(kept)-1].Epoch > row.Through {
-		row.Through, row.Refilled = 0, 0
+		row.Through, row.Unstored = 0, 0
 	}
 	if len(row.BadFiles) == 0 && row.Through == 0 && !row.Lost {
 		if existed {
