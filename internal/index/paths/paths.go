@@ -27,31 +27,17 @@ const fewChunks = 32
 // Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
 // to a new file, or to memory if file is disk.InMemory.
 func Build(ctx context.Context, file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
-	var held []segment.Doc
-	var w *segment.Writer
+	index := &piecewise{file: file, pieceBytes: pieceBytes}
+	defer index.close()
 	for doc := range chunks(all) {
-		held = append(held, doc)
-		if w == nil && len(held) <= fewChunks {
-			continue
+		if err := index.add(ctx, doc); err != nil {
+			return nil, err
 		}
-		var err error
-		if w == nil {
-			if w, err = segment.Create(ctx, file); err != nil {
-				return nil, err
-			}
-			defer w.Abort()
-		}
-		for _, doc := range held {
-			if err := w.Add(doc); err != nil {
-				return nil, err
-			}
-		}
-		held = held[:0]
 	}
-	if w != nil {
-		return w.Finish()
+	if len(index.pieces) == 0 && len(index.waiting) <= fewChunks {
+		return buildFew(ctx, file, index.waiting)
 	}
-	return buildFew(ctx, file, held)
+	return index.finish(ctx)
 }
 
 // buildFew gives each chunk a filter instead of postings, which is many times quicker.
