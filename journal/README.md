@@ -20,6 +20,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
 | [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's |
 | [read-not-run-store](read-not-run-store.md) | What became of the faults in the log and the store that a review had only read |
+| [read-not-run-shards](read-not-run-shards.md) | The same for shards |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | **The index** | |

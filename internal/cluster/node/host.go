@@ -66,6 +66,9 @@ func (h *host) stop() {
 
 func (h *host) run() {
 	defer close(h.done)
+	if err := h.removeLeftovers(); err != nil {
+		slog.Warn("can't remove what a crash left beside a replica", "shard", h.number, "error", err)
+	}
 	folder := &restorer{host: h}
 	for {
 		kept, err := folder.prepare()

@@ -124,6 +124,11 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 	return err
 }
 
+// removeLeftovers removes the folders of a restore or a salvage that a crash has ended. They may be as large as the shard, and have deleted content.
+func (h *host) removeLeftovers() error {
+	return errors.Join(checkpoint.RemoveLeftovers(h.dir), os.RemoveAll(h.salvageDir()))
+}
+
 // spares returns the folders that may have what the store's checkpoints have lost. A replica that had
 // applied lost entries is of no use as it stands, but most of its files are older than those.
 func (h *host) spares() []string { return append([]string{h.dir}, aside.Places(h.dir)...) }

@@ -53,6 +53,8 @@ func (h *host) openRemains(ctx context.Context, c *wire.Checkpoint, dir string) 
 	return shard.Salvage(dir, h.feed.table, h.spares())
 }
 
+func (h *host) salvageDir() string { return h.dir + ".salvage" }
+
 // commitRemade uploads the shard that remake opens in a scratch folder.
 func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.CommitCheckpoint, remake func(ctx context.Context, dir string) (*shard.Shard, error)) error {
 	ctx, cancel := context.WithCancel(h.ctx)
@@ -60,7 +62,7 @@ func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.Comm
 	if err := h.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
 		return err
 	}
-	dir := h.dir + ".salvage"
+	dir := h.salvageDir()
 	defer os.RemoveAll(dir)
 	engine, err := remake(ctx, dir)
 	if err != nil {

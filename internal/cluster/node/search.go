@@ -51,6 +51,10 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		}
 		resp, err = work(engines, run)
 		turn.End()
+		// The table forgets a snapshot's access once the horizon has passed it, so nothing that was read since can be trusted.
+		if err == nil && view.ContentEpoch < replicas[0].feed.table.Horizon() {
+			break
+		}
 		var damage *scan.DamageError
 		if !errors.As(err, &damage) {
 			return resp, err

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -66,4 +67,39 @@ func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
 	r.receive(update{Update: &wire.Update{Epoch: 2, OnlyFor: []uint32{0}}})
 	require.EqualValues(t, 1, r.received.Load())
 	require.ErrorIs(t, context.Cause(r.ctx), errTooOld)
+}
+
+// expiring is a replica whose snapshot the horizon passes as soon as a scan has begun.
+type expiring struct {
+	*shard.Shard
+	scan.Holder
+	table *access.Table
+}
+
+func (e *expiring) Snapshot(view *wire.View) (scan.Snapshot, error) {
+	snap, err := e.Shard.Snapshot(view)
+	e.Holder, snap.Holder = snap.Holder, e
+	return snap, err
+}
+
+func (e *expiring) Answers(content, access uint64) bool {
+	defer e.table.Apply(&wire.Update{Epoch: content + 1, SnapshotHorizon: content + 1})
+	return e.Holder.Answers(content, access)
+}
+
+func TestAScanThatTheHorizonOvertakesGivesNothing(t *testing.T) {
+	h := newTestHost(t)
+	engine := openWith(t, h, "needle\n")
+	h.open.Store(newReplica(h, engine))
+	h.feed.hosted.Store(&map[uint32]*host{0: h})
+	req := &wire.SearchRequest{View: &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}, Limit: 1}
+
+	resp, err := evaluate(t.Context(), h.feed.Node, req.View, []uint32{0}, jobFor(req.View), func(_ []*shard.Shard, run scan.Run) (*wire.SearchResponse, error) {
+		resp, err := scan.Search(t.Context(), []*expiring{{Shard: engine, table: h.feed.table}}, req, run)
+		require.Len(t, resp.GetHits(), 1)
+		return resp, err
+	})
+	require.NoError(t, err)
+	require.Empty(t, resp.Answered)
+	require.Empty(t, resp.Hits)
 }

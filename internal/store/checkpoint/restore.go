@@ -107,3 +107,17 @@ func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spa
 	}
 	return nil, os.RemoveAll(replaced)
 }
+
+// RemoveLeftovers removes what a crash in Replace or Mend has left beside dir. If that had moved dir away and put nothing in its place, it is put back.
+func RemoveLeftovers(dir string) error {
+	dir = filepath.Clean(dir)
+	replaced := dir + replacedSuffix
+	_, err := os.Stat(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(replaced, dir)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(os.RemoveAll(replaced), os.RemoveAll(dir+partialSuffix))
+}
