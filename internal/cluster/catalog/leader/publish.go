@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -73,11 +74,14 @@ func (progress staging) grace(took time.Duration) time.Duration {
 }
 
 // progress returns the least that any of a push's shards has made. One with no
-// replica in sync is missing anyway, and holds nothing back.
+// replica in sync is missing anyway, and holds nothing back unless it is catching up.
 func (s *survey) progress(push *state.Pending) staging {
 	least := staged
 	for _, shard := range push.Shards {
 		replicas := s.synced[shard].reports
+		if len(replicas) == 0 {
+			replicas = s.catchingUp(shard)
+		}
 		done := 0
 		for _, replica := range replicas {
 			_, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq)
@@ -96,6 +100,19 @@ func (s *survey) progress(push *state.Pending) staging {
 		}
 	}
 	return least
+}
+
+// catchingUp returns the reports of a shard's replicas that need only time for the pushes that were
+// published without them. If later pushes didn't wait, a steady stream could keep the shard missing, and would never be slowed.
+func (s *survey) catchingUp(shard uint32) (reports []*wire.ReplicaReport) {
+	for _, n := range s.roster.placed[shard] {
+		replica := n.replicas[shard]
+		isAtWork := len(replica.GetUnderWay()) > 0 && len(replica.UnderWay) == len(replica.Unstaged)
+		if isAtWork && !s.isDown(n) {
+			reports = append(reports, replica)
+		}
+	}
+	return reports
 }
 
 // visible returns the newest epoch at which searches won't have to wait for the log.

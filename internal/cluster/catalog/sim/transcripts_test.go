@@ -136,6 +136,32 @@ func TestATwinThatNeverFinishesAPushIsGivenUp(t *testing.T) {
 	require.Equal(t, commit, w.indexed("o/a"))
 }
 
+func TestPushesWaitForAShardThatIsWorkingThroughABacklog(t *testing.T) {
+	for name, onlySlow := range map[string]bool{"at work": true, "failing": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 1)
+			old := w.push("o/a", files{"x": 0})
+			w.settle(4)
+			n := w.nodes[0]
+			n.paused = true
+			w.push("o/backlog", files{"x": 0, "y": 2})
+			w.settle(10)
+			n.paused, n.onlySlow = false, onlySlow
+			n.stuck = func(*wire.Push) bool { return true }
+			w.settle(30)
+
+			later := w.push("o/a", files{"x": 2})
+			w.settle(30)
+			require.Equal(t, map[bool]string{true: old, false: later}[onlySlow], w.indexed("o/a"))
+
+			n.stuck = nil
+			w.settle(4)
+			commits, missing := w.search(0)
+			require.Equal(t, []any{later, 0}, []any{commits["o/a"].Id, missing})
+		})
+	}
+}
+
 func TestShardWithNoLiveReplicaHoldsNothingBack(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	w.nodes[0].paused = true
