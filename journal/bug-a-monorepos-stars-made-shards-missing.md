@@ -31,5 +31,5 @@ In the same case, on four cores of a busy machine:
 
 **Test.** `TestARewriteKeepsItsShardsInSearchesAndDelaysNoRemoval` and `TestAReplicaAnswersAndEnforcesARemovalWhileItRewritesARepository`. They replace a test that asked for a short step, which this is still not.
 
-**Cost.** During the rewrite no push becomes searchable anywhere in the cluster, and answers report that lag. A grant, a rename or a `PUT` of a team waits too, and gets 503 if that takes over 15 s, though it has landed
-and any removal in it holds. A rewrite of over 40 s, or about 7 million locations of one repository on a shard, still makes that shard missing. Log format 4.
+**Cost.** During the rewrite, for up to 40 s, no push becomes searchable anywhere in the cluster, and answers report that lag. The answers to grants, renames and changes of `fork` or `archived` wait as long, though any removal in them holds.
+A write that is refused meanwhile gets 503 in place of its refusal, if that takes over 15 s. A rewrite of over 40 s, or about 7 million locations of one repository on a shard, still makes that shard missing. Log format 4.

@@ -1143,7 +1143,11 @@ type Result struct {
 	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository.
 	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
-	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
+	TokensEnded uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
+	// For SetTeam: it added nobody, and is no retry of one that did.
+	OnlyRemoves bool `protobuf:"varint,160,opt,name=only_removes,json=onlyRemoves,proto3" json:"only_removes,omitempty"`
+	// Never stored. Its removals hold, and the rest will once its epoch is visible, which waits for a rewrite.
+	Unseen        bool `protobuf:"varint,161,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1236,20 @@ func (x *Result) GetTokensEnded() uint32 {
 		return x.TokensEnded
 	}
 	return 0
+}
+
+func (x *Result) GetOnlyRemoves() bool {
+	if x != nil {
+		return x.OnlyRemoves
+	}
+	return false
+}
+
+func (x *Result) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 type AwaitedPush struct {
@@ -5200,7 +5218,7 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x84\x02\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xc1\x02\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5210,7 +5228,9 @@ const file_log_proto_rawDesc = "" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\"B\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\x12\"\n" +
+	"\fonly_removes\x18\xa0\x01 \x01(\bR\vonlyRemoves\x12\x17\n" +
+	"\x06unseen\x18\xa1\x01 \x01(\bR\x06unseen\"B\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

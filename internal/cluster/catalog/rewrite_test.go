@@ -29,29 +29,37 @@ func TestARewriteKeepsItsShardsInSearchesAndDelaysNoRemoval(t *testing.T) {
 		for _, name := range []string{"o/mono", "o/closed", "o/deleted"} {
 			c.set(&wire.SetRepo{Name: name, Public: new(true)})
 		}
-		c.set(&wire.SetRepo{Name: "o/private"})
+		c.set(&wire.SetRepo{Name: "o/private", Readers: &wire.Readers{Principals: []string{"team:t"}}})
+		team := func(members ...string) *wire.Command {
+			return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: "t", Members: members}}}
+		}
+		c.submit(team("stays", "leaves"))
 		sees := func(name string) bool {
 			begun, err := c.Begin(t.Context(), &wire.BeginRequest{Credentials: &wire.Credentials{}, Query: "repo:" + name})
 			require.NoError(t, err)
 			return len(begun.Named) > 0
 		}
-		isAnswered := func(cmd *wire.Command) bool {
+		holds := func(cmd *wire.Command) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 			defer cancel()
-			_, err := c.Submit(ctx, cmd)
-			return err == nil
+			result, err := c.Submit(ctx, cmd)
+			require.NoError(t, err)
+			return !result.Unseen
 		}
 		change := func(to *wire.SetRepo) *wire.Command { return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: to}} }
 
 		time.Sleep(5 * time.Second) // A new leader waits for every shard.
 		stuckAt.Store(c.head())
-		require.True(t, isAnswered(change(&wire.SetRepo{Name: "o/mono", Stars: new(uint32(100))})))
-		require.True(t, isAnswered(change(&wire.SetRepo{Name: "o/closed", Public: new(false)})))
+		require.True(t, holds(change(&wire.SetRepo{Name: "o/mono", Stars: new(uint32(100))})))
+		require.True(t, holds(change(&wire.SetRepo{Name: "o/closed", Public: new(false)})))
 		require.False(t, sees("o/closed"))
-		require.True(t, isAnswered(&wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}}))
+		require.True(t, holds(&wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}}))
 		require.False(t, sees("o/deleted"))
+		require.True(t, holds(team("stays")))
+		require.False(t, holds(team("stays", "joins")))
+		require.True(t, holds(change(&wire.SetRepo{Name: "o/new", Create: true})))
 		for range 2 {
-			require.False(t, isAnswered(change(&wire.SetRepo{Name: "o/private", Public: new(true)})), "searches don't have it yet")
+			require.False(t, holds(change(&wire.SetRepo{Name: "o/private", Public: new(true)})), "searches don't have it yet")
 		}
 		require.LessOrEqual(t, c.begin(admin, 0).View.ContentEpoch, stuckAt.Load())
 		require.True(t, sees("o/mono"))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
@@ -238,29 +239,34 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	changesSource := cmd.GetAccept().GetRepeat() && result.Version != 0
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
-		err = r.until(ctx, func() bool {
-			meta := r.state.Meta()
-			return meta.Visible >= due || meta.Enforced() >= due && r.needsNoRewrite(cmd, result)
-		})
+		return r.awaitSearches(ctx, cmd, result, due)
 	}
-	return result, err
+	return result, nil
 }
 
-// needsNoRewrite reports whether a write holds in searches from its epoch being enforced, without that being visible.
-func (r *replica) needsNoRewrite(cmd *wire.Command, result *wire.Result) (holds bool) {
-	switch {
-	case result.Refusal != nil:
-		return false
-	case cmd.GetChangeTeam() != nil:
-		return len(cmd.GetChangeTeam().Add) == 0
-	case cmd.GetSetRepo() != nil:
-		err := r.read(func(v *state.View) error {
-			holds = v.NeedsNoRewrite(result.Repo)
-			return nil
-		})
-		return holds && err == nil
+// awaitSearches returns a write's result once searches have an epoch. While the visible epoch waits for
+// a rewrite, it returns when they enforce its removals, and says whether there is more to wait for.
+func (r *replica) awaitSearches(ctx context.Context, cmd *wire.Command, result *wire.Result, due uint64) (*wire.Result, error) {
+	err := r.until(ctx, func() bool {
+		meta := r.state.Meta()
+		return meta.Visible >= due || meta.Enforced() >= due && result.Refusal == nil
+	})
+	if err != nil || r.state.Meta().Visible >= due {
+		return result, err
 	}
-	return cmd.GetDeleteRepo() != nil
+	result = proto.CloneOf(result)
+	err = r.read(func(v *state.View) error {
+		switch kind := cmd.Kind.(type) {
+		case *wire.Command_SetRepo:
+			result.Unseen = !v.NeedsNoRewrite(result.Repo)
+		case *wire.Command_SetTeam:
+			result.Unseen = !result.OnlyRemoves
+		case *wire.Command_ChangeTeam:
+			result.Unseen = len(kind.ChangeTeam.Add) > 0
+		}
+		return nil
+	})
+	return result, err
 }
 
 func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {

@@ -185,7 +185,7 @@ func (v *View) ShortensReaders(c *wire.SetRepo) bool {
 func (v *View) NeedsNoRewrite(id uint32) bool {
 	then, present := v.Repo(id, v.meta.Visible), v.Repo(id, now)
 	if then == nil || present == nil {
-		return present == nil
+		return true // Searches show none of its files either way.
 	}
 	hasGainedReaders := addsReaders(then, &wire.SetRepo{Public: &present.Public, Readers: &wire.Readers{Principals: present.Readers}})
 	return !hasGainedReaders && present.Name == then.Name && present.Fork == then.Fork && present.Archived == then.Archived

@@ -111,7 +111,8 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	if mayAdmit && !c.OnlyRemoves {
 		t.embargoFor(t.pendingFor(c.Name), t.meta.Epoch)
 	}
-	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
+	result.OnlyRemoves = c.OnlyRemoves || !mayAdmit && !mayRepeat
+	if !result.OnlyRemoves {
 		result.Awaited = t.awaitedBy(c.Name)
 	}
 	if len(row.GetMembers()) > 0 {
