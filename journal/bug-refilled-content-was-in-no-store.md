@@ -9,6 +9,9 @@ Restored, that backup had lost both. So had the cluster if its shards' disks wer
 It does so for every refill, since content on a replica that has come back may be in no store either.
 The same tester then showed it with no refill: shards that had applied a bundle went on offering its content after another shard had given it up. So the loss of a bundle does the same for its repositories' shards.
 
+That fix first let only the replica that uploads take them, so with that one down, backups failed and pushes by id were refused until it was replaced. The same tester found this. Its twin now steps in after ten seconds
+(`TestEitherReplicaAloneStoresWhatARefillHasNamed`).
+
 **Test.** `TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository` and `TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain`. Nothing but the tester's script tries a backup in those seconds.
 
 **Cost.** Two checkpoints of each shard that a refill or a lost bundle touches. Until they are done, pushes upload more, and a backup may have to be run again.

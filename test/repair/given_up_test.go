@@ -190,6 +190,31 @@ func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
 	c.requireAll(w, "o/old")
 }
 
+func TestEitherReplicaAloneStoresWhatARefillHasNamed(t *testing.T) {
+	t.Parallel()
+	for down := range 2 {
+		t.Run(fmt.Sprint("without ", down), func(t *testing.T) {
+			c := start(t, 1, 2)
+			w := c.fill()
+			w["o/old"] = files("old", 2)
+			c.kill(harness.Shard)
+			lost := c.made("bundle", func() { c.pushFull("o/old", "1", w["o/old"]) })[0]
+			require.NoError(t, os.Rename(lost, filepath.Join(c.Dir(), "away")))
+			c.restart(harness.Gateway)
+			c.StartAll()
+			c.requireAll(w, "o/old")
+			c.awaitRepaired()
+
+			c.Members(harness.Shard)[down].Kill()
+			require.NoError(t, os.Rename(filepath.Join(c.Dir(), "away"), lost))
+			c.awaitFiles(w)
+			c.awaitRepaired()
+			c.awaitOffered(w["o/first"][0])
+			c.succeed("backup", "--to", filepath.Join(t.TempDir(), "backup"))
+		})
+	}
+}
+
 func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {
 	c := start(t, 1, 2)
 	w := c.fill()

@@ -16,8 +16,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// renewPause spaces a replica's attempts at a checkpoint that was asked for.
-const renewPause = time.Second
+const (
+	// renewPause spaces a replica's attempts at a checkpoint that was asked for.
+	renewPause = time.Second
+	// Pushes and backups wait while content is unstored. So a twin steps in after this many pauses, though it has to upload the whole shard.
+	unstoredPauses = 10
+)
 
 var errUnpaid = errors.New("the checkpoint would upload far more than was pushed since the last")
 
@@ -123,6 +127,7 @@ func (r *replica) askToRenew() {
 
 // renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on.
 func (r *replica) renewCheckpoints() {
+	var uploader uploadWatch
 	for {
 		select {
 		case <-r.renewals:
@@ -135,8 +140,9 @@ func (r *replica) renewCheckpoints() {
 			why := kept.Renewal
 			if why.GetUnstored() == 0 {
 				r.unstored.CompareAndSwap(unstored, 0)
+				uploader = uploadWatch{}
 			}
-			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number))
+			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number) || uploader.stuck(kept.List, unstoredPauses))
 			if mayUpload {
 				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
 			} else if why.GetUnstored() == 0 {
