@@ -17,9 +17,10 @@ shards skipped the push, later pushes lost their content, and the bundle was col
 | Content that another repository named, and that only the unread bundle has | That repository's report names the bundles that the replica has skipped, so it holds them too. A replica remembers those only until it restarts. |
 
 Other ways were weighed, and not built. An index of every push by its repository would spare the reports their lists, and cost each push two more writes.
-Holding the snapshot horizon, or collecting nothing on that shard, would keep named content without the tree, but also deleted content, for as long as nobody mends the store.
+Holding the snapshot horizon would keep named content without the tree, but also all that is deleted in the cluster, for as long as nobody mends the store.
 
-If the tree can't be read either, and the push names content, its shards still wait. That is now ended by a full push too.
+A store with some hosts down may well fail for the tree too. At first the shards then still waited. Now they note the repository in their manifest, and drop no content until it is healed or deleted.
+That isn't done for every lost push, since a repository that nobody pushes again would keep others' deleted content for good.
 
 **Test.** `TestABundleThatCannotBeReadKeepsNoShardMissing`, `TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead` and `TestNoPushIsPassedOverBeforeItsBundlesAreKept`.
 

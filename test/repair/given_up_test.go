@@ -108,6 +108,12 @@ func TestABundleThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
 }
 
 func TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead(t *testing.T) {
+	t.Parallel()
+	t.Run("alone", func(t *testing.T) { testWithheldRepository(t, false) })
+	t.Run("with its tree", func(t *testing.T) { testWithheldRepository(t, true) })
+}
+
+func testWithheldRepository(t *testing.T, treeFails bool) {
 	c := start(t, 1, 2, often)
 	w := c.fill()
 	old, fresh, later := files("old", 2), files("fresh", 3), files("later", 3)
@@ -121,13 +127,17 @@ func TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead(t *test
 	}
 	c.kill(harness.Shard)
 	only := c.made("bundle", func() { c.pushFull("o/waiting", "2", slices.Concat(old, named, fresh)) })
-	c.push(contract.Push{Repo: "o/waiting", Commit: "3", Base: new("2"), Files: removals})
-	mend := c.failFor(only...)
+	trees := c.made("tree", func() { c.push(contract.Push{Repo: "o/waiting", Commit: "3", Base: new("2"), Files: removals}) })
+	mend, mendTree := c.failFor(only...), func() {}
+	if treeFails {
+		mendTree = c.failFor(trees...)
+	}
 	c.restart(harness.Gateway)
 	c.StartAll()
 	w["o/waiting"] = slices.Concat(copies, fresh, later)
 	c.requireAll(w, "o/waiting")
 
+	mendTree()
 	c.push(contract.Push{Repo: "o/waiting", Commit: "4", Base: new("3"), Files: later})
 	c.Await("every other bundle to be collected", func(context.Context) error {
 		return none(slices.DeleteFunc(c.objects("bundle"), func(path string) bool { return path == only[0] }))

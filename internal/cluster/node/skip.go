@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -53,12 +54,8 @@ func (r *replica) stageNamed(push *wire.Push) error {
 	repo := list.Repos[0]
 	var ops []*wire.Op
 	for file, unread := range tree.NewStore(r.feed.Store, treeCache).Open(repo.Acknowledged.GetTree()).Scan(ctx) {
-		if objstore.IsDamage(unread) && r.probeStore(ctx) == nil {
-			slog.Error("a damaged repository has lost its tree too, so only a full push heals it", "repo", repo.Name, "error", unread)
-			return nil
-		}
 		if unread != nil {
-			return fmt.Errorf("the tree of %s: %w", repo.Name, unread)
+			return r.goOnWithoutTree(ctx, push, repo, unread)
 		}
 		if file.Oversized || file.Blob.Shard(at.Cluster.GetShards()) != r.number {
 			continue
@@ -72,4 +69,18 @@ func (r *replica) stageNamed(push *wire.Push) error {
 		}
 	}
 	return r.engine.Stage(ctx, push, ops, nil)
+}
+
+// goOnWithoutTree waits out an outage of the store. If the tree alone may yet come back, the shard keeps all its content for that.
+func (r *replica) goOnWithoutTree(ctx context.Context, push *wire.Push, repo *wire.Repo, unread error) error {
+	if err := r.probeStore(ctx); err != nil {
+		return fmt.Errorf("the tree of %s: %w", repo.Name, errors.Join(unread, err))
+	}
+	if objstore.IsDamage(unread) {
+		slog.Error("a damaged repository has lost its tree too, so only a full push heals it", "repo", repo.Name, "error", unread)
+		return nil
+	}
+	slog.Error("a shard keeps deleted content until a damaged repository is healed, since its tree can't be read", "shard", r.number, "repo", repo.Name, "error", unread)
+	r.engine.KeepAllFor(push)
+	return nil
 }

@@ -25,6 +25,10 @@ type Step struct {
 	Published []uint64
 }
 
+func (s *Step) deletes(repo uint32) bool {
+	return slices.ContainsFunc(s.Access, func(a *wire.AccessChange) bool { return a.Repo == repo && a.Word == 0 })
+}
+
 // Apply takes the next step, whole or not at all. Each push that it publishes must be fully
 // staged. A step that is not past Position does nothing.
 func (s *Shard) Apply(step Step) error {
@@ -62,6 +66,7 @@ func (s *Shard) advance(step Step) {
 		s.pending[push.Seq] = push
 		s.progress.LastPush = max(s.progress.LastPush, push.Seq)
 	}
+	s.updateKeptFor(step)
 	for _, seq := range step.Published {
 		delete(s.pending, seq)
 	}
@@ -154,14 +159,10 @@ func (c *change) pendingPush(seq uint64) *wire.Push {
 	if i := slices.IndexFunc(c.step.Accepted, func(p *wire.Push) bool { return p.Seq == seq }); i >= 0 {
 		push = c.step.Accepted[i]
 	}
-	if push == nil || c.deletes(push.Repo) {
+	if push == nil || c.step.deletes(push.Repo) {
 		return nil
 	}
 	return push
-}
-
-func (c *change) deletes(repo uint32) bool {
-	return slices.ContainsFunc(c.step.Access, func(a *wire.AccessChange) bool { return a.Repo == repo && a.Word == 0 })
 }
 
 func (c *change) publish(seq uint64) error {

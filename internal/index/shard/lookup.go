@@ -41,10 +41,11 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 			}
 			spans = snap.stack.Find(id, spans)
 			live = spans.Best(req.Epoch, locations.Everything{}, 1, live)
-			if len(live) == 0 {
+			index, doc, ok := snap.Find(id)
+			isKeptForRefill := ok && req.Anywhere && len(snap.KeptFor) > 0
+			if len(live) == 0 && !isKeptForRefill {
 				continue
 			}
-			index, doc, ok := snap.Find(id)
 			if !ok {
 				return scan.NoContent(id)
 			}

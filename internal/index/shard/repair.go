@@ -158,14 +158,3 @@ func (v *version) lacksContent(id blob.ID, grammars segment.Grammars) bool {
 	_, _, stored := v.Find(id)
 	return !stored || !v.outdated && file.lacksDefinitions()
 }
-
-// LeaveOutLacking lets a push of a damaged repository be published with what has been staged of it, less the files that lack their content.
-func (s *Shard) LeaveOutLacking(push *wire.Push) {
-	p := s.pin(push, nil)
-	if p == nil {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	clear(p.unclassified)
-}

@@ -66,6 +66,8 @@ type progress struct {
 	Floor uint64
 	// LastPush is the newest push accepted. One up to it that isn't pending is over.
 	LastPush uint64
+	// KeptFor lists the damaged repositories that may need any of the shard's content. It is copied before a change.
+	KeptFor []uint32 `json:",omitempty"`
 }
 
 // hasGap reports whether the runs are in doubt for some epochs that the log still keeps. A salvage drops

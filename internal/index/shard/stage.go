@@ -48,6 +48,8 @@ type stagedPush struct {
 	pins map[blob.ID]struct{}
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
 	awaited map[blob.ID]bool
+	// keepsAll is set by KeepAllFor. Under Shard.write.
+	keepsAll bool
 
 	// packing is held while its events are made into runs, and mu only briefly.
 	packing sync.Mutex
