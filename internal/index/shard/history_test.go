@@ -283,9 +283,7 @@ func (h *history) checkDigests() {
 	for _, p := range h.live(epoch) {
 		key := [2]uint32{p.id.Shard(n), p.repo}
 		want[key] = [2]uint64{want[key][0] + 1, want[key][1] + blob.LocationHash(p.id, []byte(p.path))}
-		if !p.oversized { // Its id stands for no content.
-			live[p.id] = true
-		}
+		live[p.id] = !p.oversized // The id of such a file stands for no content.
 	}
 	lookup := &wire.LookupRequest{Epoch: epoch, Text: true}
 	for id := range h.contents {
@@ -301,7 +299,7 @@ func (h *history) checkDigests() {
 		blobs, err := s.Lookup(context.Background(), lookup, new(scan.TextReader))
 		require.NoError(h.t, err)
 		for _, b := range blobs {
-			found[blob.ID(b.Blob)] = true
+			found[blob.ID(b.Blob)] = !b.Oversized
 			content := h.contents[blob.ID(b.Blob)]
 			require.True(h.t, string(content.Bytes) == string(b.Text) && content.Binary == b.Binary && content.Lossy == b.Lossy)
 		}
