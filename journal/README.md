@@ -81,6 +81,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
+| [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [sights](sights.md) | How a search's time is kept from telling of private code |

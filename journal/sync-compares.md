@@ -13,7 +13,7 @@ A closed remote with a public repository is either the admin's choice or a mista
 | A new field, set by `spur repo set` | Needs a change of the log, and misses programs that use the API. The server also can't know whether the remote was closed at that moment |
 | A note in `source`, written by sync with `public: false` | Chosen. Public with the note can only have been set afterwards, by anyone's client, and a restore takes both back together |
 
-The note holds a time, and the record the time of the last closing. A backup that brings back a choice from an earlier closing is thus seen through. If the record is lost as well, it isn't.
+The note holds a time, and the record the time of the last closing. A backup that brings back a choice from an earlier closing is thus seen through. If the record is lost as well, [the cluster's epoch](bug-restore-and-lost-records.md) shows the restore.
 A remote that opens and closes between two passes isn't seen at all.
 
 The remote's answer and the host's word have a note each. With one, Gitea's stale "private", which no event takes back, hid the next real closing.
@@ -38,5 +38,5 @@ None is asked for where no one would gain: with no readers, and private or open 
 
 ## The random test
 
-`TestAPassPutsEverythingRight` mixes commits, force-pushes, closing and opening, moves, renames by the admin, replaced repositories, racing hooks, killed passes, a cleared cache and restores.
+`TestAPassPutsEverythingRight` mixes commits, force-pushes, closing and opening, moves, renames and deletions by the admin, replaced repositories, racing hooks with a token that can only push, killed passes, a cleared cache and restores.
 It uses a list of URLs, a folder and a real Gitea at once. 688d9fc fails it in its first round. Its `-mirror-seed` and `-mirror-rounds` run other histories.

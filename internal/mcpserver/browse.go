@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -75,10 +77,11 @@ func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFo
 		if names.Len() > maxAnswer {
 			break
 		}
+		name := api.DecodePath(entry.Name, entry.NameBase64)
 		if entry.Type == api.EntryFolder {
-			entry.Name += "/"
+			name += "/"
 		}
-		fmt.Fprintln(&names, quoteIfOdd(entry.Name))
+		fmt.Fprintln(&names, quoteIfOdd(name))
 		listed++
 	}
 	heading := english.Plural(listed, "entry", "entries") + ".\n"
@@ -89,7 +92,21 @@ func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFo
 }
 
 // fromRoot accepts /src, ./src and . as agents write them.
-func fromRoot(name string) string { return path.Clean("/" + name)[1:] }
+func fromRoot(name string) string { return path.Clean("/" + withRawBytes(name))[1:] }
+
+var highByte = regexp.MustCompile(`\\x[89a-f][0-9a-f]`)
+
+// withRawBytes undoes the escapes by which answers show a path that isn't UTF-8, since JSON can't carry it. Any other path stays as it is.
+func withRawBytes(name string) string {
+	raw := highByte.ReplaceAllStringFunc(name, func(escape string) string {
+		unquoted, _ := strconv.Unquote(`"` + escape + `"`) // The pattern admits only valid escapes.
+		return unquoted
+	})
+	if utf8.ValidString(raw) {
+		return name
+	}
+	return raw
+}
 
 // quoteIfOdd quotes a name that could pass for another line of the answer.
 func quoteIfOdd(name string) string {

@@ -49,7 +49,7 @@ func (l listing) text(room int) string {
 func names(result api.Result) string {
 	var out strings.Builder
 	for _, at := range result.Locations {
-		fmt.Fprintf(&out, "repo=%s path=%q\n", at.Repo, at.Path)
+		fmt.Fprintf(&out, "repo=%s path=%q\n", at.Repo, api.DecodePath(at.Path, at.PathBase64))
 	}
 	return out.String()
 }

@@ -123,3 +123,20 @@ func TestAPartOfAFileIsAskedForAndReadToItsEnd(t *testing.T) {
 	require.NoError(t, <-sent)
 	require.Equal(t, "1:a\nThe file goes on; continue with start_line=2.\n", text)
 }
+
+func TestAPathThatIsNotUTF8CanBeOpenedAsItIsShown(t *testing.T) {
+	found := `{"results": [{"locations": [{"repo": "o/r", "path": "caf\ufffd", "path_base64": "Y2Fm6Q=="}]}]}`
+	text, _ := call(t, answering(found), "search", arguments{"query": "x"})
+	require.Contains(t, text, `path="caf\xe9"`)
+	text, _ = call(t, answering(`{"entries": [{"name": "caf\ufffd", "name_base64": "Y2Fm6Q=="}]}`), "list_folder", arguments{"repo": "o/r"})
+	require.Contains(t, text, `"caf\xe9"`)
+
+	for given, want := range map[string]string{`caf\xe9`: "caf\xe9", `caf\xc3\xa9\x2d.mount`: `caf\xc3\xa9\x2d.mount`} {
+		server := func(w http.ResponseWriter, r *http.Request) {
+			assert.Equal(t, want, r.FormValue("path"))
+			w.Header().Set("Spur-Blob", "b")
+		}
+		_, failed := call(t, server, "read_file", arguments{"repo": "o/r", "path": given})
+		require.False(t, failed)
+	}
+}

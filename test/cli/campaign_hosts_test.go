@@ -35,8 +35,10 @@ type mirrored struct {
 	head   string
 	closed bool
 	// chosen says that the admin has made it public since it last closed.
-	chosen, everChosen bool
-	indexedAs          string
+	chosen bool
+	// deleted says that the admin has deleted it from the server, and hasn't made it public since.
+	deleted, deletedAtBackup bool
+	indexedAs                string
 }
 
 // hosts are git's own HTTP server with a list of its URLs, a folder of bare repositories, and a Gitea.

@@ -2,8 +2,10 @@ package cli_test
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,27 +18,36 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
+const usualRounds = 20
+
+var kindsOfStep = []string{
+	"commit", "force-push", "close", "open", "move", "replace", "remove", "racing hooks",
+	"admin's rename", "admin's deletion", "cleared cache", "killed pass", "restore",
+}
+
 var (
 	mirrorSeed   = flag.Uint64("mirror-seed", 1, "the seed of TestAPassPutsEverythingRight")
-	mirrorRounds = flag.Int("mirror-rounds", 20, "its number of rounds")
+	mirrorRounds = flag.Int("mirror-rounds", usualRounds, "its number of rounds")
 )
 
 // campaign changes the sources, the settings and the cluster at random, and checks the server after each pass.
 type campaign struct {
 	*hosts
-	random *rand.Rand
-	args   []string
-
-	backup string
-	// chosenAtBackup are the repositories that the admin had opened by then. cacheLost is since then.
-	chosenAtBackup []*mirrored
-	cacheLost      bool
+	// deletions has a source of its own, so that a seed gives the same other steps with and without them.
+	random, deletions *rand.Rand
+	args              []string
+	// hookToken can only push.
+	hookToken string
+	backup    string
+	// taken counts the steps, by kind.
+	taken map[string]int
 }
 
 // Each round has the admin act, then the hosts change, then a fault, and then one pass.
 func TestAPassPutsEverythingRight(t *testing.T) {
 	t.Logf("seed %d", *mirrorSeed)
-	c := campaign{hosts: startHosts(t), random: rand.New(rand.NewPCG(*mirrorSeed, 0))}
+	c := campaign{hosts: startHosts(t), random: rand.New(rand.NewPCG(*mirrorSeed, 0)), deletions: rand.New(rand.NewPCG(*mirrorSeed, 1)), taken: map[string]int{}}
+	c.hookToken = strings.TrimSpace(c.must("token", "create", "hook", "--push", string(inFolder), "--push", "admin"))
 	c.args = slices.Concat([]string{"sync", "--once", "--max-delete=100", c.home.Join("urls"), c.folder}, c.org.args)
 	for _, at := range []hostKind{byURL, inFolder, onGitea} {
 		c.create(at, c.fresh("first"), false)
@@ -47,9 +58,14 @@ func TestAPassPutsEverythingRight(t *testing.T) {
 	for round := range *mirrorRounds {
 		t.Log("round", round)
 		c.administer()
+		c.deleteOne()
 		c.changeHosts()
 		c.disturb()
 		c.pass()
+	}
+	t.Log("steps:", c.taken)
+	if *mirrorSeed == 1 && *mirrorRounds >= usualRounds {
+		require.ElementsMatch(t, kindsOfStep, slices.Collect(maps.Keys(c.taken)))
 	}
 }
 
@@ -67,17 +83,34 @@ func (c *campaign) administer() {
 		var patch api.RepoPatch
 		switch c.random.IntN(5) {
 		case 0, 1:
-			patch.Public, r.chosen = new(true), true
+			patch.Public, r.chosen, r.deleted = new(true), true, false
 		case 2:
 			patch.Public = new(false)
 		case 3:
 			patch.Readers = &[]string{"user:" + r.id}
 		case 4:
+			c.taken["admin's rename"]++
 			patch.Name = new("admin/" + c.fresh("named"))
 		}
 		require.NoError(c.t, c.admin.PatchRepo(c.t.Context(), r.indexedAs, patch))
 		c.t.Logf("the admin changes %s: %s", r.indexedAs, describePatch(patch))
 	}
+}
+
+// deleteOne sometimes has the admin delete a repository that is still on its host.
+func (c *campaign) deleteOne() {
+	if c.deletions.IntN(3) != 0 {
+		return
+	}
+	r := c.live[c.deletions.IntN(len(c.live))]
+	err := c.admin.DeleteRepo(c.t.Context(), r.indexedAs)
+	if api.HasCode(err, api.CodeNotFound) {
+		return // It has just been renamed.
+	}
+	require.NoError(c.t, err)
+	c.t.Logf("the admin deletes %s", r.indexedAs)
+	c.taken["admin's deletion"]++
+	r.deleted = true
 }
 
 func describePatch(patch api.RepoPatch) string {
@@ -91,23 +124,34 @@ func (c *campaign) changeHosts() {
 	for _, r := range c.some(3) {
 		switch c.random.IntN(8) {
 		case 0:
+			c.taken["commit"]++
 			c.commit(r)
 		case 1:
+			c.taken["force-push"]++
 			c.forcePush(r)
 		case 2, 3, 4:
 			if r.at == inFolder {
+				c.taken["racing hooks"]++
 				c.raceHooks(r)
 				continue
+			}
+			if r.closed {
+				c.taken["open"]++
+			} else {
+				c.taken["close"]++
 			}
 			c.setClosed(r, !r.closed)
 			c.commit(r)
 		case 5:
+			c.taken["move"]++
 			c.move(r, c.fresh("moved"))
 			c.commit(r)
 		case 6:
+			c.taken["replace"]++
 			c.remove(r)
 			c.create(r.at, r.name, c.oneIn(2))
 		case 7:
+			c.taken["remove"]++
 			c.remove(r)
 			c.create(r.at, c.fresh("new"), c.oneIn(2))
 		}
@@ -117,24 +161,33 @@ func (c *campaign) changeHosts() {
 // raceHooks pushes a commit and undoes it, each with its hook, beside a pass.
 func (c *campaign) raceHooks(r *mirrored) {
 	c.commit(r)
-	first, pass := c.command("push", c.remoteOf(r)), c.command(c.args...)
+	first, pass := c.hook(r), c.command(c.args...)
 	require.NoError(c.t, first.Start())
 	require.NoError(c.t, pass.Start())
 	time.Sleep(time.Duration(c.random.IntN(60)) * time.Millisecond)
 	r.work.Git("reset", "--hard", "HEAD~")
 	c.publish(r)
-	c.must("push", c.remoteOf(r))
+	said, err := c.hook(r).CombinedOutput()
+	require.NoError(c.t, err, "%s", said)
 	require.NoError(c.t, first.Wait())
 	_ = pass.Wait() // It may refuse a repository that was replaced earlier in this round.
 }
 
+// hook is the push that a repository's hook makes.
+func (c *campaign) hook(r *mirrored) *exec.Cmd {
+	cmd := c.command("push", c.remoteOf(r))
+	cmd.Env = append(cmd.Environ(), "SPUR_TOKEN="+c.hookToken)
+	return cmd
+}
+
 func (c *campaign) disturb() {
 	if c.oneIn(4) {
+		c.taken["cleared cache"]++
 		c.t.Log("the cache is cleared")
 		require.NoError(c.t, os.RemoveAll(c.home.Join("data")))
-		c.cacheLost = true
 	}
 	if c.oneIn(3) {
+		c.taken["killed pass"]++
 		c.t.Log("a pass is killed")
 		pass := c.command(c.args...)
 		require.NoError(c.t, pass.Start())
@@ -152,22 +205,22 @@ func (c *campaign) disturb() {
 
 func (c *campaign) backUp() {
 	c.t.Log("the cluster is backed up")
-	c.backup, c.cacheLost = filepath.Join(c.t.TempDir(), "backup"), false
+	c.backup = filepath.Join(c.t.TempDir(), "backup")
 	c.must("backup", "--data", c.Dir, "--to", c.backup)
-	c.chosenAtBackup = slices.DeleteFunc(slices.Clone(c.live), func(r *mirrored) bool { return !r.everChosen })
+	for _, r := range c.live {
+		r.deletedAtBackup = r.deleted
+	}
 }
 
 func (c *campaign) restore() {
+	c.taken["restore"]++
 	c.t.Log("the cluster is restored")
 	require.NoError(c.t, c.Stop(syscall.SIGTERM))
 	require.NoError(c.t, os.RemoveAll(filepath.Join(c.Dir, "objects")))
 	c.must("recover", "--data", c.Dir, "--from", c.backup, "--accept-loss")
 	c.Start("--nodes=2")
-	// Nothing is left that could know that the remote has closed again since the admin's choice.
-	if c.cacheLost {
-		for _, r := range c.chosenAtBackup {
-			r.chosen = true
-		}
+	for _, r := range c.live {
+		r.deleted = r.deletedAtBackup
 	}
 }
 
@@ -186,7 +239,6 @@ func (c *campaign) pass() {
 	}
 	for _, r := range c.live {
 		require.NotEmpty(c.t, r.indexedAs, "%s isn't indexed", r.id)
-		r.everChosen = r.everChosen || r.chosen
 	}
 }
 
@@ -213,6 +265,7 @@ func (c *campaign) check() (dead []string) {
 		}
 		require.Equal(c.t, r.head, repo.AcknowledgedCommit, "%s isn't at its HEAD", repo.Name)
 		require.False(c.t, repo.Public && r.closed && !r.chosen, "%s is public, and its remote is closed", repo.Name)
+		require.False(c.t, repo.Public && r.deleted, "%s is public, though the admin had deleted it", repo.Name)
 		r.indexedAs = repo.Name
 	}
 	return dead

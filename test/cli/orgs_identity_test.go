@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -156,4 +157,20 @@ func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
 	o.once()
 	o.finds(o.AdminToken, "anyword", "acme/new")
 	o.finds(stranger, "anyword")
+}
+
+func TestARenameThatWasNeverRecordedLeavesNoMiddleName(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "github")
+	host.create("first", "anyword", false)
+	o.once()
+	data, before := o.home.Join("data"), t.TempDir()
+	require.NoError(t, os.CopyFS(before, os.DirFS(data)))
+	host.rename("first", "middle")
+	o.once()
+	// It is as if that pass had been killed before it saved anything.
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.CopyFS(data, os.DirFS(before)))
+	host.rename("middle", "last")
+	o.once()
+	o.finds(o.AdminToken, "anyword", "acme/last")
 }

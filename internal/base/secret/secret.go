@@ -6,6 +6,7 @@ package secret
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,6 +17,9 @@ import (
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// ErrNoToken is the failure of a text that is blank, or all comments.
+var ErrNoToken = errors.New("holds no token")
 
 // Read returns a file's text, with LF for CRLF and no space around it.
 func Read(path string) (string, error) {
@@ -88,7 +92,7 @@ func TokenFromEnv(name string) (string, error) {
 func tokens(where, text string) ([]string, error) {
 	all := slices.DeleteFunc(lines(text), func(line string) bool { return line[0] == '#' })
 	if len(all) == 0 {
-		return nil, fmt.Errorf("%s holds no token; make one with: openssl rand -hex 32", where)
+		return nil, fmt.Errorf("%s %w; make one with: openssl rand -hex 32", where, ErrNoToken)
 	}
 	for _, token := range all {
 		if strings.ContainsFunc(token, unicode.IsControl) {

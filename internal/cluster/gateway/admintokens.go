@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -44,15 +45,21 @@ func (a *AdminTokens) load() error {
 	return nil
 }
 
-// Watch follows the file until ctx ends. While it is unreadable or empty, the last tokens stay.
+// Watch follows the file until ctx ends. While it is unreadable, the last tokens stay.
 func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
-	failing := false
+	var last error
 	for wait.Sleep(ctx, reloadEvery) {
 		err := a.load()
-		if err != nil && !failing {
+		switch {
+		case err != nil && last == nil:
 			log.Warn("keeping the last admin tokens", "error", err)
+		case errors.Is(err, secret.ErrNoToken) && errors.Is(last, secret.ErrNoToken):
+			// A file that is being written is empty too, but not at two readings in a row.
+			if ended := a.hashes.Swap(new([][sha256.Size]byte)); len(*ended) > 0 {
+				log.Warn("no admin token works now", "error", err)
+			}
 		}
-		failing = err != nil
+		last = err
 	}
 }
 

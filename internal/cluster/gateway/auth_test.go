@@ -119,6 +119,19 @@ func TestAdminTokensRotateWithoutARestart(t *testing.T) {
 	})
 }
 
+func TestTheOnlyAdminTokenEndsOnceItIsTakenOutOfItsFile(t *testing.T) {
+	for _, file := range []string{"# old\n", ""} {
+		synctest.Test(t, func(t *testing.T) {
+			tokens := adminTokens(t, "old\n")
+			go tokens.Watch(t.Context(), slog.New(slog.DiscardHandler))
+			require.NoError(t, os.WriteFile(tokens.path, []byte(file), 0o600))
+			time.Sleep(2 * reloadEvery)
+			synctest.Wait()
+			require.False(t, tokens.has(hashToken("old")))
+		})
+	}
+}
+
 func TestJWTs(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	_, otherKey, _ := ed25519.GenerateKey(nil)

@@ -49,6 +49,20 @@ func TestACookieAloneReadsNothing(t *testing.T) {
 	}
 }
 
+// A page on a sibling host or port has the browser send the cookie, and can tell a 200 from an error.
+func TestASiblingOriginLearnsNothingOfWhatExists(t *testing.T) {
+	c := start(t)
+	c.ok(root, "PUT repos/o/private", `{"readers": ["user:u1"]}`)
+	session := c.signIn(c.token("u1"))
+	c.ok("", "GET repos/o/private", "", session...)
+	sibling := []string{session[0], session[1], "Sec-Fetch-Site", "same-site"}
+	for _, name := range []string{"o/private", "o/absent"} {
+		c.refused(api.CodeUnauthenticated, "", "GET repos/"+name, "", sibling...)
+		c.refused(api.CodeUnauthenticated, "", "GET repos/"+name+"?session=guess", "", sibling...)
+		c.refused(api.CodeNotFound, "", "GET repos/"+name+"?session=none", "", sibling...)
+	}
+}
+
 func TestALinkOnlySignsInAndOnlyOnce(t *testing.T) {
 	c := start(t)
 	code := LinkCode(root, time.Now())

@@ -95,34 +95,6 @@ func (r Repo) Run(ctx context.Context, args ...string) (string, error) {
 	return strings.TrimSuffix(string(out), "\n"), cmd.explain(err)
 }
 
-// Head returns the commit of the default branch, or "" if the repository has no branch yet.
-func (r Repo) Head(ctx context.Context) (string, error) {
-	// Unlike rev-parse, this takes no tag named HEAD for it.
-	commit, headErr := r.Run(ctx, "show-ref", "--verify", "--hash", "HEAD")
-	if headErr == nil {
-		return commit, nil
-	}
-	// Only a branch that isn't born yet may be passed over. A damaged
-	// repository must never look like an empty one, or its files would go.
-	head, err := r.Run(ctx, "symbolic-ref", "HEAD")
-	if err != nil {
-		return "", err
-	}
-	refs, err := r.Run(ctx, "for-each-ref", "--format=%(objectname) %(refname)", "refs/heads")
-	if err != nil {
-		return "", err
-	}
-	branches := ParseRefs(refs)
-	if _, born := branches[head]; born {
-		return "", headErr
-	}
-	if err := r.CheckRefs(ctx); err != nil {
-		return "", err
-	}
-	branch, err := DefaultBranch(branches)
-	return branches[branch], err
-}
-
 // HasCommit reports whether the repository holds a commit. Any string may be asked about.
 func (r Repo) HasCommit(ctx context.Context, commit string) bool {
 	if !IsID(commit) {
@@ -180,24 +152,6 @@ func ParseRefs(listing string) map[string]string {
 		}
 	}
 	return refs
-}
-
-// DefaultBranch chooses among branches where HEAD names none of them, as when
-// "main" is pushed to a new bare repository that expected "master". It returns
-// "" if there are none.
-func DefaultBranch(branches map[string]string) (string, error) {
-	for _, usual := range []string{"refs/heads/main", "refs/heads/master"} {
-		if _, ok := branches[usual]; ok {
-			return usual, nil
-		}
-	}
-	if len(branches) > 1 {
-		return "", errors.New("HEAD names no branch; choose one with: git symbolic-ref HEAD refs/heads/BRANCH")
-	}
-	for only := range branches {
-		return only, nil
-	}
-	return "", nil
 }
 
 // IsID reports whether s is a whole SHA-1 or SHA-256 object id, and so can't be taken for an option.

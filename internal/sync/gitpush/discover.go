@@ -46,17 +46,28 @@ func Discover(ctx context.Context, paths []string) (Found, error) {
 // DiscoverFor is Discover for a push, and keeps to the way in which the server has each folder.
 func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, error) {
 	s := newSurvey()
-	if slices.ContainsFunc(paths, isPlainFolder) {
-		if err := s.ask(ctx, c, paths); err != nil {
+	plain := plainFolders(paths)
+	for _, source := range plain {
+		if err := s.askByName(ctx, c, source); err != nil {
+			return Found{}, err
+		}
+	}
+	if len(plain) > 0 {
+		if err := s.ask(ctx, c); err != nil {
 			return Found{}, err
 		}
 	}
 	return s.discover(ctx, paths)
 }
 
-func isPlainFolder(path string) bool {
-	source, err := Open(path)
-	return err == nil && !source.IsGit()
+// plainFolders opens those of the paths that are folders, and no git repositories.
+func plainFolders(paths []string) (plain []*Source) {
+	for _, path := range paths {
+		if source, err := Open(path); err == nil && !source.IsGit() {
+			plain = append(plain, source)
+		}
+	}
+	return plain
 }
 
 // survey divides folders into sources. What the server has from a folder stays one source, whatever comes and goes in and around it.
@@ -74,9 +85,8 @@ func newSurvey() *survey {
 	return &survey{folders: map[string]bool{}, repos: map[string]bool{}, split: map[string]bool{}, nested: map[string][]string{}}
 }
 
-// note takes in one of the server's repositories.
-func (s *survey) note(repo *api.Repo) {
-	place := ParseOrigin(repo.Source).Place
+// note takes in the server's repository of a place.
+func (s *survey) note(place string, repo *api.Repo) {
 	if isOfFolder(repo) {
 		s.folders[place] = true
 	} else if LastCommit(repo) != "" {
@@ -84,40 +94,31 @@ func (s *survey) note(repo *api.Repo) {
 	}
 }
 
-// ask notes what the server has. A token that can only push can't list that, and learns only of the paths themselves.
-func (s *survey) ask(ctx context.Context, c *client.Client, paths []string) error {
+// ask notes what the server's list has. A token that can only push can't read that.
+func (s *survey) ask(ctx context.Context, c *client.Client) error {
 	for repo, err := range c.Repos(ctx) {
 		if api.HasCode(err, api.CodeForbidden) {
-			return s.askByName(ctx, c, paths)
+			break
 		}
 		if err != nil {
 			return err
 		}
-		s.note(&repo)
+		s.note(ParseOrigin(repo.Source).Place, &repo)
 	}
 	return nil
 }
 
-func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string) error {
-	for _, path := range paths {
-		source, err := Open(path)
-		if err != nil {
-			return err
-		}
-		found, err := source.Locate(ctx, c)
-		if err != nil {
-			return err
-		}
-		if !found {
-			continue
-		}
-		repo, err := c.Repo(ctx, source.Name)
-		if err != nil {
-			return err
-		}
-		s.note(repo)
+// askByName notes the repository of a plain folder that the user gave. That needs no list, and allows for a machine's new name.
+func (s *survey) askByName(ctx context.Context, c *client.Client, source *Source) error {
+	found, err := source.Locate(ctx, c)
+	if !found || err != nil {
+		return err
 	}
-	return nil
+	repo, err := Lookup(ctx, c, source.Name)
+	if repo != nil {
+		s.note(source.Origin.Place, repo)
+	}
+	return err
 }
 
 func (s *survey) hasFolder(path string) bool {

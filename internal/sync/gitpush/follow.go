@@ -80,6 +80,9 @@ type followed struct {
 func (f *follower) start(ctx context.Context) error {
 	f.known, f.survey = map[string]*followed{}, newSurvey()
 	f.compare(ctx)
+	for _, source := range plainFolders(f.Paths) {
+		_ = f.survey.askByName(ctx, f.Client, source) // If the server is away, the push says so.
+	}
 	found, err := f.survey.discover(ctx, f.Paths)
 	if err != nil {
 		return err
@@ -122,7 +125,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	state := f.known[source.Path]
 	if err == nil {
 		*state = followed{source: source, pushed: result.Commit}
-		f.survey.note(&api.Repo{Source: result.Origin.String(), AcknowledgedCommit: result.Commit})
+		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {
@@ -148,7 +151,7 @@ func (f *follower) compare(ctx context.Context) {
 			return // It is asked again later.
 		}
 		byName[strings.ToLower(repo.Name)] = repo
-		fresh.note(&repo)
+		fresh.note(ParseOrigin(repo.Source).Place, &repo)
 	}
 	fresh.split = f.survey.split
 	f.survey = fresh

@@ -14,8 +14,8 @@ import (
 )
 
 // startFollower makes the first pass of Follow. look makes one more, which asks the server too.
-func startFollower(t *testing.T, s *pushtest.Server, path string) (look func()) {
-	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: []string{path}, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
+func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func()) {
+	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
 	require.NoError(t, f.start(t.Context()))
 	return func() {
 		f.askedAt = time.Time{}
@@ -101,4 +101,13 @@ func TestPlainFoldersAreStillFollowedWhileTheRepositoryBesideThemIsAway(t *testi
 			require.Nil(t, s.Files("home/src"))
 		}
 	}
+}
+
+func TestAPathThatCannotBeListedHidesNoOther(t *testing.T) {
+	s, home := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "home"), pushtest.Files{"bad/a": "1", "good/a": "1"})
+	look := startFollower(t, s, home.Join("bad"), home.Join("good"))
+	require.NoError(t, os.RemoveAll(home.Join("bad")))
+	home.Write(pushtest.Files{"bad": "a file now", "good/a": "2"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("home/good"))
 }

@@ -43,11 +43,16 @@ type Notes struct {
 	Closed, Private int64
 	// Held is the commit that it had when it was last emptied.
 	Held string
+	// Epoch is the cluster's when a sync last vouched for Closed and Private. A restore leaves it far behind.
+	Epoch int64
+	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
+	Branch string
 }
 
 var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)` +
 	`(?: \(id ([0-9]+)(?:, created ([0-9]{1,18}))?\))?` +
 	`(?: \(closed ([0-9]{1,18})\))?(?: \(private ([0-9]{1,18})\))?(?: \(held ([0-9a-f]+)\))?` +
+	`(?: \(epoch ([0-9]{1,18})\))?(?: \(branch ([0-9a-f]+)\))?` +
 	`(?: \(sync ([0-9a-f]{1,16})([0-9a-f]*)\))?$`)
 
 // ParseOrigin undoes String.
@@ -59,8 +64,8 @@ func ParseOrigin(source string) Origin {
 	}
 	return Origin{
 		Former: parts[1] != "", Place: parts[2], HostID: parts[3], Created: number(parts[4]),
-		Notes: Notes{Closed: number(parts[5]), Private: number(parts[6]), Held: parts[7]},
-		Sync:  parts[8], Runner: parts[9],
+		Notes: Notes{Closed: number(parts[5]), Private: number(parts[6]), Held: parts[7], Epoch: number(parts[8]), Branch: parts[9]},
+		Sync:  parts[10], Runner: parts[11],
 	}
 }
 
@@ -84,6 +89,12 @@ func (o Origin) String() string {
 	}
 	if o.Held != "" {
 		text += " (held " + o.Held + ")"
+	}
+	if o.Epoch != 0 {
+		text += fmt.Sprintf(" (epoch %d)", o.Epoch)
+	}
+	if o.Branch != "" {
+		text += " (branch " + o.Branch + ")"
 	}
 	if o.Sync != "" {
 		text += " (sync " + o.Sync + o.Runner + ")"

@@ -10,13 +10,13 @@ import (
 	"github.com/spur-search/spur/client"
 )
 
-// places finds the repositories of folders on this machine that were renamed, or
-// named with --repo. It reads the server's list once, and only if it is asked.
-type places func() (namesByPlace map[string][]string, err error)
+// places finds the repositories of folders that were renamed, or named with --repo, by
+// their paths. It reads the server's list once, and only if it is asked.
+type places func() (byFolder map[string][]api.Repo, err error)
 
 func newPlaces(ctx context.Context, c *client.Client) places {
-	return sync.OnceValues(func() (map[string][]string, error) {
-		names, here := map[string][]string{}, LocalPlace("/")
+	return sync.OnceValues(func() (map[string][]api.Repo, error) {
+		byFolder := map[string][]api.Repo{}
 		for repo, err := range c.Repos(ctx) {
 			if api.HasCode(err, api.CodeForbidden) {
 				break // The token can only push.
@@ -24,11 +24,11 @@ func newPlaces(ctx context.Context, c *client.Client) places {
 			if err != nil {
 				return nil, err
 			}
-			if place := ParseOrigin(repo.Source).Place; strings.HasPrefix(place, here) {
-				names[place] = append(names[place], repo.Name)
+			if folder := FolderOf(ParseOrigin(repo.Source).Place); folder != "" {
+				byFolder[folder] = append(byFolder[folder], repo)
 			}
 		}
-		return names, nil
+		return byFolder, nil
 	})
 }
 
@@ -41,14 +41,37 @@ func (p *pusher) locate(ctx context.Context) error {
 	if p.source.TakeOver {
 		return p.followRenames(ctx, names) // Its folder's repositories of other names aren't meant.
 	}
-	byPlace, err := p.options.places()
+	byFolder, err := p.options.places()
 	if err != nil {
 		return err
 	}
-	if own := byPlace[p.source.Origin.Place]; len(own) > 0 {
+	atSamePath := byFolder[FolderOf(p.source.Origin.Place)]
+	var own []string
+	for _, repo := range atSamePath {
+		if ParseOrigin(repo.Source).Place == p.source.Origin.Place {
+			own = append(own, repo.Name)
+		}
+	}
+	if len(own) > 0 {
 		return p.takeName(own)
 	}
-	return p.followRenames(ctx, names)
+	name := p.source.Name
+	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
+		return err
+	}
+	return p.refuseIfHeld(ctx, atSamePath)
+}
+
+// refuseIfHeld is given the repositories that came from the source's path on other machines, under names that the path
+// doesn't give. This machine may have a new name, or it may have a fork there. Neither a push to one nor a second copy is safe.
+func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
+	for _, repo := range repos {
+		if !IsBlank(&repo) && p.source.Holds(ctx, p.client, &repo) {
+			return api.Errorf(api.CodeOtherSource, "Give that name, or a new one, with --repo.",
+				"%s may be the source of %s, which came from %s", p.source.Path, repo.Name, ParseOrigin(repo.Source).Place)
+		}
+	}
+	return nil
 }
 
 // takeName is given the names of the source's repositories.
@@ -76,7 +99,7 @@ func (s *Source) hasConfiguredName(ctx context.Context) bool {
 func (p *pusher) lookup(ctx context.Context) (*api.Repo, error) {
 	name := p.source.Name
 	repo, err := Lookup(ctx, p.client, name)
-	if repo != nil || err != nil || p.keepsName {
+	if repo != nil || err != nil || p.isNamedNow || p.options.Base != nil {
 		return repo, err
 	}
 	if err := p.followRenames(ctx, []string{name}); err != nil || p.source.Name == name {

@@ -137,14 +137,14 @@ func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or
 // Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
 	p := pusher{client: c, source: source, options: options}
-	p.keepsName = options.Base != nil || (source.TakeOver && !source.hasConfiguredName(ctx))
+	p.isNamedNow = source.TakeOver && !source.hasConfiguredName(ctx)
 	if options.Base != nil {
 		return p.push(ctx)
 	}
 	if options.places == nil {
 		p.options.places = newPlaces(ctx, c)
 	}
-	if !p.keepsName {
+	if !p.isNamedNow {
 		if err := p.locate(ctx); err != nil {
 			return Result{}, err
 		}
@@ -185,8 +185,10 @@ type pusher struct {
 	options Options
 	// before is the repository as the last attempt found it, or nil if there was none.
 	before *api.Repo
-	// keepsName says that the caller has chosen the name for this very push, so no rename is followed.
-	keepsName bool
+	// isNamedNow says that the user has named the repository for this very push, and not once in a hook's settings.
+	isNamedNow bool
+	// branchNote is what the attempt is to note of the source's branch, or "" to leave that as it is.
+	branchNote string
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
@@ -197,7 +199,9 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) Origin {
 	if p.unproved {
 		return Origin{}
 	}
-	return p.source.originAfter(repo, pushing)
+	after := p.source.originAfter(repo, pushing)
+	after.Branch = cmp.Or(p.branchNote, after.Branch)
+	return after
 }
 
 // publish makes the repository public, unless another source has taken it since the push.
@@ -262,10 +266,17 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	branch, err := p.source.branch(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := p.chooseBranchNote(ctx, repo, branch); err != nil {
+		return Result{}, err
+	}
 	if repo == nil {
 		return p.create(ctx, commit)
 	}
-	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
+	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo), p.checkBranch(repo, branch)); err != nil {
 		return Result{}, err
 	}
 	if err := p.checkFormerFolder(ctx, repo, commit); err != nil {
@@ -314,7 +325,9 @@ func CommitOf(repo *api.Repo) string {
 
 // create makes the repository. A push alone makes a private one.
 func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
-	repo := &api.Repo{Source: p.source.Origin.String()}
+	origin := p.source.Origin
+	origin.Branch = p.branchNote
+	repo := &api.Repo{Source: origin.String()}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()
 	if commit == "" || public {
@@ -324,7 +337,7 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 		}
 	}
 	if commit == "" {
-		return Result{Repo: p.source.Name, Origin: p.source.Origin, Searchable: true}, nil
+		return Result{Repo: p.source.Name, Origin: origin, Searchable: true}, nil
 	}
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 }
@@ -354,8 +367,9 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	if change.commit == noCommit {
 		header.Source = holding(header.Source, repo)
 	}
-	if repo.Source != "" && !header.TakeOver {
-		// Unlike take_over, this fails if another source has had the repository since it was checked.
+	keepsPlace := ParseOrigin(repo.Source).Place == p.source.Origin.Place
+	if repo.Source != "" && (!header.TakeOver || keepsPlace) {
+		// Unlike take_over, this keeps the links, and fails if another source has had the repository since it was checked.
 		if err := p.recordSource(ctx, repo, header.Source); err != nil {
 			return Result{}, err
 		}

@@ -35,7 +35,7 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
-	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path), Notes: gitpush.Notes{Held: result.Origin.Held}}, result.Origin)
+	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path), Notes: gitpush.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch}}, result.Origin)
 	result.Origin = gitpush.Origin{}
 	return result
 }

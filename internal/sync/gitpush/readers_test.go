@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 var refused = []string{"refused"}
@@ -99,8 +98,51 @@ func TestADamagedPackedRefsGivesNoOtherBranch(t *testing.T) {
 }
 
 func TestABareRepositoryWhosePackedRefsIsCutGivesNoOtherBranch(t *testing.T) {
-	knownbug.Expect(t, "a bare repository whose packed-refs has lost whole lines looks like one whose default branch was deleted")
-	require.Error(t, pushWithPackedRefs(t, true, cutBeforeMain))
+	s, work := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+	work.Commit(files{"a": "1"})
+	work.Git("switch", "--create", "embargo")
+	work.Commit(files{"secret": "2"})
+	work.Git("switch", "main")
+	bare := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r.git"), nil)
+	work.Git("clone", "--mirror", work.Path, bare.Path)
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, bare.Path))
+	packed, err := os.ReadFile(bare.Join("packed-refs"))
+	require.NoError(t, err)
+	bare.Write(files{"packed-refs": cutBeforeMain(string(packed))})
+	require.Equal(t, refused, pushUnnamed(t, s, bare.Path))
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+
+	bare.Git("symbolic-ref", "HEAD", "refs/heads/embargo")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, bare.Path))
+}
+
+func TestNotingTheBranchDropsNoLinks(t *testing.T) {
+	const links = api.WebURL("https://host/o/r/{commit}/{path}")
+	for _, pushOnly := range []bool{false, true} {
+		s, work := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+		bare := pushtest.Init(t, filepath.Join(t.TempDir(), "r.git"), "--bare")
+		// An earlier release pushed it.
+		_, err := s.Client.CreateRepo(t.Context(), "o/r", api.RepoSettings{Source: new(gitpush.LocalPlace(bare.Path)), WebURL: new(links)})
+		require.NoError(t, err)
+		s.PushOnly = pushOnly
+		work.Commit(files{"a": "1"})
+		work.Git("push", bare.Path, "main")
+		push(t, s, "o/r", bare.Path)
+		require.Equal(t, links, s.Repo("o/r").WebURL)
+	}
+}
+
+func TestAForcePushIsFollowedOnABranchThatHeadNeverNamed(t *testing.T) {
+	s, work := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+	bare := pushtest.Init(t, filepath.Join(t.TempDir(), "o/r.git"), "--bare")
+	work.Commit(files{"a": "1"})
+	for _, content := range []string{"2", "3"} {
+		work.Write(files{"a": content})
+		work.Git("commit", "--all", "--amend", "--no-edit")
+		work.Git("push", "--force", bare.Path, "main:develop")
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, bare.Path))
+		require.Equal(t, files{"a": content}, s.Files("o/r"))
+	}
 }
 
 // audiences are the ways in which others than the admin may read o/r.
@@ -224,4 +266,19 @@ func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {
 	require.Equal(t, refused, pushUnnamed(t, s, dir.Path), "emptied, it would pass for any repository's")
 	repo.Commit(files{"guide": "2"})
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "git init in the folder itself")
+}
+
+func TestAMachinesNewNameMakesNoSecondRepository(t *testing.T) {
+	asIfFromAnotherMachine := func(s *pushtest.Server, name, path string) {
+		setSource(t, s, name, "file://before"+gitpush.FolderOf(gitpush.LocalPlace(path)))
+	}
+	s, repo := pushed(t)
+	asIfFromAnotherMachine(s, "o/r", repo.Path)
+	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
+	require.Equal(t, []string{"o/renamed"}, pushUnnamed(t, s, repo.Path))
+
+	s = pushtest.NewServer(t)
+	push(t, s, "o/named", repo.Path)
+	asIfFromAnotherMachine(s, "o/named", repo.Path)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "it may be a fork")
 }

@@ -19,6 +19,8 @@ type Source struct {
 	Path string
 	// WebURL links to its files on the code host. If it is empty, the remote named origin tells.
 	WebURL api.WebURL
+	// Branch is set for a clone, and is the remote's that it holds.
+	Branch *git.Branch
 	tree   tree
 }
 

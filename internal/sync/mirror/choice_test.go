@@ -100,6 +100,33 @@ func TestAChoiceSinceItClosedIsKeptOnTheServer(t *testing.T) {
 	w.keepsSecret(repo, "o/r")
 }
 
+func TestARestoreBringsBackNoEndedChoiceWithoutTheRecords(t *testing.T) {
+	w, repo := withLogin(t, true)
+	w.closeHost()
+	w.pass()
+	w.setPublic("o/r", true)
+	restore := w.spur.Backup()
+	w.openHost()
+	w.pass()
+	w.closeHost()
+	w.pass()
+	restore()
+	w.loseCache()
+	w.keepsSecret(repo, "o/r")
+}
+
+func TestAChoiceOutlastsARestoreAndALaterLossOfTheRecords(t *testing.T) {
+	w, _ := withLogin(t, true)
+	w.closeHost()
+	w.pass()
+	w.setPublic("o/r", true)
+	w.spur.Backup()()
+	w.pass()
+	w.loseCache()
+	w.pass()
+	require.True(t, w.isPublic("o/r"))
+}
+
 func TestARestoreDoesNotUndoTheHostsWord(t *testing.T) {
 	w, _, m := publicWorld(t)
 	restore := w.spur.Backup()

@@ -201,8 +201,19 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 		return c.reviveDeparture(ctx, e)
 	}
 	if r := c.lineWithNewURL(e); r != nil {
-		c.found[r] = true
-		return r.update(func(s *state) { s.Name, s.Replaces = e.Name, e.origin.Place })
+		hadItsOwn, err := c.wasDeleted(c.targetOf[r].place())
+		if err != nil {
+			return err
+		}
+		if r.get().Name != "" || !hadItsOwn {
+			c.found[r] = true
+			return r.update(func(s *state) { s.Name, s.Replaces = e.Name, e.origin.Place })
+		}
+		// With a name, it is no new line, and so inherits nothing in the next plan.
+		err = r.update(func(s *state) { s.Name = e.Name })
+		if err != nil {
+			return err
+		}
 	}
 	// It is a second copy, which was made under the old name before its rename was known.
 	if i := slices.IndexFunc(e.targets, func(t target) bool { return !t.named }); i >= 0 {

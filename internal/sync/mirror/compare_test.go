@@ -253,6 +253,7 @@ func TestARenameToALinesNameGivesItNoReaders(t *testing.T) {
 		"renamed, no records":           {renameAside, (*world).loseCache},
 		"deleted, no records":           {deleteIt, (*world).loseCache},
 		"deleted, unlisted":             {deleteIt, unlist},
+		"deleted, unlisted, no records": {deleteIt, unlist, (*world).loseCache},
 		"renamed, unlisted, no records": {renameAside, unlist, (*world).loseCache},
 		"emptied, deleted, no records":  {unlist, (*world).pass, deleteIt, (*world).loseCache},
 	} {

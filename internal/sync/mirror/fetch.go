@@ -51,14 +51,26 @@ func (t target) clone() clone {
 
 // update makes the clone's branch the remote's default one. If the remote
 // doesn't answer, the clone stays as it is.
-func (c clone) update(ctx context.Context) error {
+func (c clone) update(ctx context.Context) (git.Branch, error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return err
+		return git.Branch{}, err
 	}
-	ref, commit, err := c.remoteHead(ctx)
+	theirs, commit, err := c.remoteHead(ctx)
 	if err != nil {
-		return err
+		return git.Branch{}, err
 	}
+	return theirs, c.moveTo(ctx, refToFetch(theirs), commit)
+}
+
+// refToFetch is HEAD wherever that names a commit, since a host may hide the branch behind it.
+func refToFetch(theirs git.Branch) string {
+	if theirs.ChosenFrom == nil {
+		return "HEAD"
+	}
+	return theirs.Ref
+}
+
+func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 	if local, err := c.Head(ctx); err == nil && local == commit {
 		return nil
 	}
@@ -76,30 +88,40 @@ func (c clone) update(ctx context.Context) error {
 }
 
 // remoteHead returns the default branch and its commit, or "" if the remote has no branch.
-func (c clone) remoteHead(ctx context.Context) (ref, commit string, err error) {
+func (c clone) remoteHead(ctx context.Context) (_ git.Branch, commit string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	listing, err := c.Run(ctx, "ls-remote", "--", c.url, "HEAD", "refs/heads/*")
+	listing, err := c.Run(ctx, "ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*")
 	if err != nil {
-		return "", "", err
+		return git.Branch{}, "", err
 	}
 	refs := git.ParseRefs(listing)
 	if commit, ok := refs["HEAD"]; ok {
-		return "HEAD", commit, nil
+		return git.Branch{Ref: branchOfHead(listing)}, commit, nil
 	}
 	// The patterns match the end of any name, such as refs/original/refs/heads/main.
 	maps.DeleteFunc(refs, func(name, _ string) bool { return !strings.HasPrefix(name, "refs/heads/") })
 	// Git lists no branch that it has lost, and says nothing. Only on this machine can that be seen.
 	if local, ok := git.Find(c.folder); ok && c.folder != "" {
 		if err := local.CheckRefs(ctx); err != nil {
-			return "", "", err
+			return git.Branch{}, "", err
 		}
 	}
 	if len(refs) == 0 {
-		return "", "", c.confirmEmpty(ctx)
+		return git.Branch{}, "", c.confirmEmpty(ctx)
 	}
-	ref, err = git.DefaultBranch(refs)
-	return ref, refs[ref], err
+	chosen, err := git.ChooseBranch(refs)
+	return chosen, refs[chosen.Ref], err
+}
+
+// branchOfHead returns the branch that HEAD names in a listing of refs, or "" if that doesn't say.
+func branchOfHead(listing string) string {
+	for line := range strings.Lines(listing) {
+		if fields := strings.Fields(line); len(fields) == 3 && fields[0] == "ref:" && fields[2] == "HEAD" {
+			return fields[1]
+		}
+	}
+	return ""
 }
 
 // confirmEmpty checks that it is a git server that lists no branch. Git reads
@@ -176,12 +198,12 @@ func (c clone) remoteHas(ctx context.Context, commit string) (has bool, err erro
 
 // remoteAncestors returns those of the commits that are in the history of the remote's default branch.
 func (c clone) remoteAncestors(ctx context.Context, commits []string) (found []string, err error) {
-	ref, head, err := c.remoteHead(ctx)
+	theirs, head, err := c.remoteHead(ctx)
 	if head == "" || err != nil {
 		return nil, err
 	}
 	err = c.probe(ctx, head, func(empty clone) error {
-		if err := empty.fetch(ctx, ref, noTrees); err != nil {
+		if err := empty.fetch(ctx, refToFetch(theirs), noTrees); err != nil {
 			return err
 		}
 		found, err = empty.Ancestors(ctx, branch, commits)

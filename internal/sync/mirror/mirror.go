@@ -65,6 +65,8 @@ type Mirror struct {
 	privateCommits atomic.Pointer[map[string]string]
 	// deletions reads the server's deleted repositories when it is first asked in a pass.
 	deletions atomic.Pointer[func() ([]api.FormerName, error)]
+	// epoch is the cluster's at the start of a pass, or 0 until it is known.
+	epoch atomic.Int64
 	// cluster is the server's id, once it is known, and neighbours is readNeighbours.
 	cluster    atomic.Pointer[string]
 	neighbours func() map[string]string

@@ -381,3 +381,22 @@ func TestOnlyABranchStandsInForAnUnbornHEAD(t *testing.T) {
 		})
 	}
 }
+
+func TestARemoteThatHasLostItsDefaultBranchGivesNoOther(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	repo.Git("switch", "--create", "embargo")
+	repo.Commit(files{"secret": "2"})
+	repo.Git("switch", "main")
+	w.list("o/r")
+	w.syncsTo("o/r", files{"a": "1"})
+	main := repo.Git("rev-parse", "main")
+	require.NoError(t, os.Remove(repo.Join(".git/refs/heads/main")))
+	w.loseCache()
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+
+	repo.Git("update-ref", "refs/heads/main", main)
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+}

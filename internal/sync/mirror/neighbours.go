@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -17,17 +18,23 @@ import (
 // name follows from the server's address and the argument, and either may be spelled in another way later.
 const clusterFile = "cluster"
 
-// noteCluster writes clusterFile for each source, once. If that fails, the next pass tries again.
+// noteCluster learns the cluster's epoch, and writes clusterFile for each source, once. If that fails, the next pass tries again.
 func (m *Mirror) noteCluster(ctx context.Context) error {
-	if m.cluster.Load() != nil {
-		return nil
-	}
 	// Only a snapshot names the cluster. This search concerns no shard.
 	answer, err := m.config.Client.Search(ctx, api.SearchRequest{Query: "repo:spur-sync/none"})
 	if err != nil {
 		return err
 	}
-	id, _, _ := strings.Cut(answer.Snapshot, "-")
+	id, rest, _ := strings.Cut(answer.Snapshot, "-")
+	number, _, _ := strings.Cut(rest, "-")
+	epoch, err := strconv.ParseInt(number, 10, 64)
+	if err != nil {
+		return err
+	}
+	m.epoch.Store(epoch)
+	if m.cluster.Load() != nil {
+		return nil
+	}
 	for _, s := range m.sources {
 		err = errors.Join(err, renameio.WriteFile(filepath.Join(s.dir, clusterFile), []byte(id), 0o600))
 	}

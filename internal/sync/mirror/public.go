@@ -109,6 +109,12 @@ func (s *step) deletedRepos(ctx context.Context) ([]api.FormerName, error) {
 	return append(own, all...), err
 }
 
+// wasDeleted reports whether the server has had a repository from an origin, and that was deleted.
+func (m *Mirror) wasDeleted(origin gitpush.Origin) (bool, error) {
+	all, err := (*m.deletions.Load())()
+	return slices.ContainsFunc(all, func(former api.FormerName) bool { return gitpush.ParseOrigin(former.Source).MayBe(origin) }), err
+}
+
 func (m *Mirror) forgetDeletions() {
 	m.deletions.Store(new(sync.OnceValues(func() ([]api.FormerName, error) { return m.readDeletions(m.jobs.ctx, "") })))
 }

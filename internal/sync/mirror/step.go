@@ -24,6 +24,8 @@ type step struct {
 	heard int
 	// base is the server's commit from before the fetch. The step replaces no other, which might be newer than its own.
 	base string
+	// branch is the one that was fetched, if the target is a remote.
+	branch *git.Branch
 	// undecided is why the remote's access isn't known, if it was tried and isn't.
 	undecided error
 	// continuesRecord says that the source has proved to be the repository of the record's commit.
@@ -89,7 +91,8 @@ func (s *step) take(ctx context.Context) (behind bool, err error) {
 
 func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
 	clone := s.clone()
-	fetchErr := clone.update(ctx)
+	theirs, fetchErr := clone.update(ctx)
+	s.branch = &theirs
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
@@ -154,9 +157,9 @@ func (s *step) push(ctx context.Context, path string) (result gitpush.Result, er
 	if err != nil {
 		return result, err
 	}
-	local.Identity, local.WebURL = s.id, s.webURL()
+	local.Identity, local.WebURL, local.Branch = s.id, s.webURL(), s.branch
 	if !public {
-		local.Origin.Notes, _ = s.record.get().notes(gitpush.Notes{}) // They count only if the push creates it.
+		local.Origin.Notes, _ = s.record.get().notes(gitpush.Notes{}, s.epoch.Load()) // They count only if the push creates it.
 	}
 	result, err = gitpush.Push(ctx, s.config.Client, local, gitpush.Options{Base: &s.base, Wait: s.config.Wait, CreatePublic: public})
 	if err != nil {

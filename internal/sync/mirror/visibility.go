@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A repository is closed if its remote needs a login, or if its host calls it private. For each of the two,
@@ -51,8 +53,18 @@ func (n *hostNews) noteVisibility(private bool) {
 	n.Private, n.Public = private, !private
 }
 
-// notes returns what the server's notes should become, and whether the repository must be private with them.
-func (s state) notes(has gitpush.Notes) (notes gitpush.Notes, private bool) {
+// notes returns what the server's notes should become at an epoch, and whether the repository must be private with them.
+func (s state) notes(has gitpush.Notes, epoch int64) (notes gitpush.Notes, private bool) {
+	// The backup may be from before the repository opened and closed again. Only a record that knows of a closing can tell.
+	if epoch-has.Epoch >= wire.GenerationGap {
+		has.Epoch = 0
+		if s.Closed.Since == 0 {
+			has.Closed = 0
+		}
+		if s.Host.Closed.Since == 0 {
+			has.Private = 0
+		}
+	}
 	notes = has
 	var remoteClosed, hostClosed bool
 	switch {
@@ -66,6 +78,10 @@ func (s state) notes(has gitpush.Notes) (notes gitpush.Notes, private bool) {
 		notes.Private, hostClosed = s.Host.Closed.note(has.Private)
 	case s.Host.Public:
 		notes.Private = 0
+	}
+	notes.Epoch = cmp.Or(notes.Epoch, epoch)
+	if notes.Closed == 0 && notes.Private == 0 {
+		notes.Epoch = 0
 	}
 	return notes, remoteClosed || hostClosed || s.Host.MakePrivate
 }
@@ -97,8 +113,14 @@ func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, r
 		}
 		return nil
 	}
+	isUnvouched := (origin.Closed != 0 && known.Closed.Since == 0) || (origin.Private != 0 && known.Host.Closed.Since == 0)
+	if isUnvouched && m.epoch.Load() == 0 {
+		if err := m.noteCluster(ctx); err != nil {
+			return err
+		}
+	}
 	var private bool
-	origin.Notes, private = known.notes(origin.Notes)
+	origin.Notes, private = known.notes(origin.Notes, m.epoch.Load())
 	if repo.Public && !private && origin.String() != repo.Source && (known.Closed.Unnoted || known.Host.Closed.Unnoted) {
 		m.config.Log.Warn("stays public, as an earlier release left it, though it is closed on its host", "repo", repo.Name)
 	}

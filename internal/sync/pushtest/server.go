@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // What Server.Files shows for files without content.
@@ -43,6 +45,8 @@ type Server struct {
 	repos map[string]*repo
 	// former holds the names that repositories have lost.
 	former []formerName
+	// restores counts the backups that were put back. Each makes the epoch jump.
+	restores int64
 	// versions counts the changes of settings.
 	versions int
 }
@@ -69,7 +73,7 @@ func NewServer(t testing.TB) *Server {
 	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
 	cluster := rand.Text()
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
-		return api.SearchResponse{Snapshot: cluster + "-1"}, nil
+		return api.SearchResponse{Snapshot: fmt.Sprintf("%s-%d-0", cluster, 1+s.restores*wire.GenerationGap)}, nil
 	}))
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
@@ -148,6 +152,7 @@ func (s *Server) Backup() (restore func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.repos, s.former = copyRepos(saved), slices.Clone(former)
+		s.restores++
 	}
 }
 
@@ -209,6 +214,7 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		current = cmp.Or(current, s.newRepo(name))
 		current.Public, current.Readers, s.repos[name] = false, nil, current
 	}
+	before := cmp.Or(current, &repo{}).Source
 	switch {
 	case current == nil:
 		return nil, errNotFound
@@ -223,6 +229,9 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		return nil, errInvalid
 	default:
 		current.Version = s.nextVersion()
+		if s.PushOnly && before != "" && current.Source != before {
+			current.WebURL = ""
+		}
 		if current.Name != name {
 			s.keepFormerName(name, current, false)
 		}
