@@ -47,7 +47,7 @@ type campaign struct {
 func TestAPassPutsEverythingRight(t *testing.T) {
 	t.Logf("seed %d", *mirrorSeed)
 	c := campaign{hosts: startHosts(t), random: rand.New(rand.NewPCG(*mirrorSeed, 0)), deletions: rand.New(rand.NewPCG(*mirrorSeed, 1)), taken: map[string]int{}}
-	c.hookToken = strings.TrimSpace(c.must("token", "create", "hook", "--push", string(inFolder), "--push", "admin"))
+	c.makeHookToken()
 	c.args = slices.Concat([]string{"sync", "--once", "--max-delete=100", c.home.Join("urls"), c.folder}, c.org.args)
 	for _, at := range []hostKind{byURL, inFolder, onGitea} {
 		c.create(at, c.fresh("first"), false)
@@ -173,6 +173,10 @@ func (c *campaign) raceHooks(r *mirrored) {
 	_ = pass.Wait() // It may refuse a repository that was replaced earlier in this round.
 }
 
+func (c *campaign) makeHookToken() {
+	c.hookToken = strings.TrimSpace(c.must("token", "create", "hook", "--push", string(inFolder), "--push", "admin"))
+}
+
 // hook is the push that a repository's hook makes.
 func (c *campaign) hook(r *mirrored) *exec.Cmd {
 	cmd := c.command("push", c.remoteOf(r))
@@ -219,6 +223,7 @@ func (c *campaign) restore() {
 	require.NoError(c.t, os.RemoveAll(filepath.Join(c.Dir, "objects")))
 	c.must("recover", "--data", c.Dir, "--from", c.backup, "--accept-loss")
 	c.Start("--nodes=2")
+	c.makeHookToken() // A recovery with a loss ends all tokens.
 	for _, r := range c.live {
 		r.deleted = r.deletedAtBackup
 	}
