@@ -37,8 +37,8 @@ type mirrored struct {
 	// chosen says that the admin has made it public since it last closed.
 	chosen bool
 	// deleted says that the admin has deleted it from the server, and hasn't made it public since.
-	deleted, deletedAtBackup bool
-	indexedAs                string
+	deleted, deletedAtBackup, everDeleted bool
+	indexedAs                             string
 }
 
 // hosts are git's own HTTP server with a list of its URLs, a folder of bare repositories, and a Gitea.

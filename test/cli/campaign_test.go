@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 const usualRounds = 20
@@ -110,7 +111,7 @@ func (c *campaign) deleteOne() {
 	require.NoError(c.t, err)
 	c.t.Logf("the admin deletes %s", r.indexedAs)
 	c.taken["admin's deletion"]++
-	r.deleted = true
+	r.deleted, r.everDeleted = true, true
 }
 
 func describePatch(patch api.RepoPatch) string {
@@ -262,6 +263,11 @@ func (c *campaign) check() (dead []string) {
 		for _, reader := range repo.Readers {
 			require.Equal(c.t, "user:"+r.id, reader, "%s has another's readers", repo.Name)
 		}
+		// After the admin's deletion a hook may have made it again, and a sync deletes only what it has pushed.
+		if !slices.Contains(c.live, r) && r.everDeleted && gitpush.ParseOrigin(repo.Source).Sync == "" {
+			require.NoError(c.t, c.admin.DeleteRepo(c.t.Context(), repo.Name))
+			continue
+		}
 		if !slices.Contains(c.live, r) {
 			require.False(c.t, repo.Public, "%s is gone from its host", repo.Name)
 			require.True(c.t, c.isPathTaken(r), "%s has left", repo.Name)
@@ -271,6 +277,7 @@ func (c *campaign) check() (dead []string) {
 		require.Equal(c.t, r.head, repo.AcknowledgedCommit, "%s isn't at its HEAD", repo.Name)
 		require.False(c.t, repo.Public && r.closed && !r.chosen, "%s is public, and its remote is closed", repo.Name)
 		require.False(c.t, repo.Public && r.deleted, "%s is public, though the admin had deleted it", repo.Name)
+		require.Empty(c.t, r.indexedAs, "%s is a second copy", repo.Name)
 		r.indexedAs = repo.Name
 	}
 	return dead

@@ -381,3 +381,16 @@ func TestWhatClosesTurnsPrivateWhileAListIsAbsent(t *testing.T) {
 	require.ErrorIs(t, w.once(), os.ErrNotExist)
 	require.False(t, w.isPublic("o/stays"))
 }
+
+func TestWhatIsMadeAgainHasANameThatItsHookFinds(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	w.pass()
+	w.spur.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
+	w.pass()
+	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/renamed"))
+	w.syncsTo("o/r", files{"a": "1"})
+	require.False(t, w.isPublic("o/r"))
+	require.Nil(t, w.spur.Files("o/renamed"))
+}

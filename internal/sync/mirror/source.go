@@ -119,7 +119,7 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 	var targets []target
 	for _, repo := range found.Sources {
 		if repo.IsGit() && !isClone(repo.Path, config.Data) {
-			targets = append(targets, target{name: repo.Name, path: repo.Path})
+			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name})
 		}
 	}
 	return targets, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -73,6 +74,9 @@ func (s *step) take(ctx context.Context) (behind bool, err error) {
 	if repo == nil && err == nil {
 		repo, err = s.followRename(ctx)
 	}
+	if repo == nil && err == nil {
+		repo, err = s.returnToPathName(ctx)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -87,6 +91,20 @@ func (s *step) take(ctx context.Context) (behind bool, err error) {
 	local, _ := git.Find(s.path)
 	head, err := local.Head(ctx)
 	return err == nil && !result.IsOf(head), err
+}
+
+// returnToPathName is for a folder's repository that the server no longer has under the name that the admin gave it, as after
+// a deletion or a restore. A hook would find no trace of that name, and make a second one. It returns the hook's, if there is one.
+func (s *step) returnToPathName(ctx context.Context) (*api.Repo, error) {
+	if s.path == "" || s.record.get().Name == "" || slices.Contains(gitpush.NamesOfPath(s.path), s.id.Name) {
+		return nil, nil
+	}
+	repo, err := gitpush.Lookup(ctx, s.config.Client, s.pathName)
+	if err != nil || (repo != nil && gitpush.ParseOrigin(repo.Source).Place != s.id.Origin.Place) {
+		return nil, err
+	}
+	s.id.Name = s.pathName
+	return repo, s.record.update(func(state *state) { state.Name = s.pathName })
 }
 
 func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {

@@ -18,6 +18,8 @@ type target struct {
 	// Either remote is set, or path is that of a repository on this machine.
 	remote remote
 	path   string
+	// pathName is the name that its path gives a repository on this machine, whatever the record says.
+	pathName string
 	// listed is nil unless it belongs to an organisation.
 	listed *listing
 
