@@ -111,3 +111,18 @@ func TestAPathThatCannotBeListedHidesNoOther(t *testing.T) {
 	look()
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("home/good"))
 }
+
+func TestAFollowedWorkTreeThatLosesItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	repo := pushtest.Init(t, src.Join("acme/api"))
+	repo.Commit(pushtest.Files{"a": "1"})
+	look := startFollower(t, s, src.Path)
+	repo.Write(pushtest.Files{"untracked": "secret"})
+	require.NoError(t, os.RemoveAll(repo.Join(".git")))
+	look()
+	startFollower(t, s, src.Path)
+	for indexed, err := range s.Client.Repos(t.Context()) {
+		require.NoError(t, err)
+		require.Equal(t, pushtest.Files{"a": "1"}, s.Files(indexed.Name))
+	}
+}

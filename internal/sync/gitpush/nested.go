@@ -72,11 +72,11 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 
 // repoUnder returns the first repository at or under the folders that is no source, or "".
 func (f *Found) repoUnder(ctx context.Context, folders []string) (first string) {
-	visit := func(path string, entry fs.DirEntry, err error) error {
+	visit := func(path string, entry fs.DirEntry, _ error) error {
 		switch {
 		case first != "" || ctx.Err() != nil:
 			return fs.SkipAll
-		case err != nil || !entry.IsDir() || !isRepo(path):
+		case entry == nil || !entry.IsDir() || !isRepo(path):
 			return nil // What can't be read can't be pushed either.
 		case !slices.ContainsFunc(f.Sources, func(s *Source) bool { return s.Path == path }):
 			first = path

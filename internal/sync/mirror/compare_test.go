@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -393,4 +394,15 @@ func TestWhatIsMadeAgainHasANameThatItsHookFinds(t *testing.T) {
 	w.syncsTo("o/r", files{"a": "1"})
 	require.False(t, w.isPublic("o/r"))
 	require.Nil(t, w.spur.Files("o/renamed"))
+}
+
+func TestWhatClosesTurnsPrivateWhileARecordIsDamaged(t *testing.T) {
+	w := withTwo(t)
+	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(records[0], []byte("{"), 0o600))
+	w.closeHost()
+	require.ErrorContains(t, w.once(), "is damaged")
+	require.False(t, w.isPublic("o/stays"))
+	require.False(t, w.isPublic("o/leaves"))
 }

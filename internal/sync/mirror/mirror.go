@@ -102,8 +102,8 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 		}
 	}
 	if err := m.start(); err != nil {
-		m.Close()
-		return nil, err
+		defer m.Close()
+		return nil, errors.Join(err, m.followAccessUnlisted())
 	}
 	return m, nil
 }
@@ -112,7 +112,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 func (m *Mirror) start() error {
 	listed, err := listTargets(m.sources)
 	if err := errors.Join(err, m.listingErrors()); err != nil {
-		return errors.Join(err, m.followAccessUnlisted())
+		return err
 	}
 	var newOrgs []*source
 	for _, s := range m.sources {

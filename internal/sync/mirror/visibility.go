@@ -218,8 +218,7 @@ func (m *Mirror) followAccessUnlisted() error {
 	var jobs []job
 	public, failures := m.publicRepos()
 	for _, from := range m.sources {
-		records, err := loadRecords(from.dir)
-		failures = errors.Join(failures, err)
+		records, _ := loadRecords(from.dir) // The start reports a damaged one. Stand-ins do for them.
 		records = append(records, standIns(public[from], records)...)
 		jobs = append(jobs, recordJobs(records, func(ctx context.Context, r *record) error { return m.followAccessOf(ctx, r, from) })...)
 	}
