@@ -1,6 +1,7 @@
 package locations
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -155,6 +156,22 @@ func (l *List) Estimate() int { return len(*l) }
 func (l List) Within(first, end uint32) List {
 	l = l[gallop(l, first):]
 	return l[:gallop(l, end)]
+}
+
+// IndexesIn yields the indexes of the list's numbers in another list, which needn't have them all.
+func (l List) IndexesIn(other List) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest, i := l, 0; i < len(other) && rest.Seek(other[i]) != segment.End; {
+			if rest[0] != other[i] {
+				i += gallop(other[i:], rest[0])
+				continue
+			}
+			if !yield(i) {
+				return
+			}
+			i++
+		}
+	}
 }
 
 // intervals yields [bounds[0], bounds[1]), then [bounds[2], bounds[3]) and so on.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -35,11 +33,9 @@ type Run struct {
 	listsByBlob sync.Map
 	// labelsByKind holds what HasLabel has found.
 	labelsByKind [kinds]atomic.Pointer[labelSet]
-	// publicSight is made by the first call of PublicSight.
-	publicSight     *Sight
-	largeListsMade  sync.Once
-	largeLists      *roaring.Bitmap
-	publicSightMade sync.Once
+	// sieve is made by the first call of pathSieve.
+	sieve     *segment.Sieve
+	sieveMade sync.Once
 
 	data      []byte
 	memory    *disk.Memory    // holds data, if that was read from a file

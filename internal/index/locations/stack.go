@@ -26,8 +26,8 @@ type Spans []Span
 func (s Stack) Find(id blob.ID, buffer Spans) Spans {
 	spans := buffer[:0]
 	for _, r := range s {
-		if n, ok := r.seekBlob(&id); ok {
-			spans = append(spans, Span{r, r.blobs[n].firstEvent, r.blobs[n+1].firstEvent, r.blobs[n].tiers})
+		if span, ok := r.Span(id); ok {
+			spans = append(spans, span)
 		}
 	}
 	return spans
@@ -57,27 +57,12 @@ func (e Ref) LiveUnder(newer Stack, epoch uint64) bool {
 
 // governs reports whether e makes its location live at an epoch, given the blob's events in newer runs.
 func (e Ref) governs(epoch uint64, newer Spans) bool {
-	row := e.row()
-	if row.word == 0 || e.epoch() > epoch {
-		return false
-	}
-	if e.n > 0 {
-		if next := (Ref{e.run, e.n - 1}); next.row().group == row.group && next.Repo() == row.repo && next.epoch() <= epoch {
-			return false
-		}
-	}
-	for _, s := range newer {
-		if s.has(e.groupKey(), row.repo, epoch) {
-			return false
-		}
-	}
-	return true
+	return e.Word() != 0 && e.epoch() <= epoch && !e.isOver(epoch, newer)
 }
 
-// has reports whether the span holds an event of a location at or before an epoch.
-func (s Span) has(key groupKey, repo uint32, epoch uint64) bool {
-	oldest := Ref{s.run, s.after(key, repo) - 1}
-	return oldest.n+1 > s.first && oldest.Repo() == repo && oldest.epoch() <= epoch && oldest.groupKey().compare(key) == 0
+func (e Ref) isOver(epoch uint64, newer Spans) bool {
+	end := e.end(newer)
+	return end != Forever && end <= epoch
 }
 
 // after returns the first event beyond a location.

@@ -85,14 +85,12 @@ func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 	}
 }
 
-// Sift adds paths to a sieve, each as a line of its own. That is far quicker than Build, and is for an index that isn't stored.
-func Sift(sieve *segment.Sieve, all iter.Seq[[]byte]) {
-	var doc segment.Doc
-	for path := range all {
+// NewSieve returns an index of so many paths, each as a line of its own. It isn't stored.
+func NewSieve(count uint32, path func(n uint32) []byte) *segment.Sieve {
+	return segment.NewSieve(count, func(n uint32, doc *segment.Doc) {
 		doc.Text, doc.Definitions = doc.Text[:0], doc.Definitions[:0]
-		addPath(&doc, path)
-		sieve.Add(doc.Text, doc.Definitions)
-	}
+		addPath(doc, path(n))
+	})
 }
 
 // addPath adds a line. Its stem counts as a definition, so that segment.Defining finds the files of a name.

@@ -66,12 +66,6 @@ func (f *file) locate() bool {
 		f.err = NoContent(f.id)
 		return false
 	}
-	// Only some copies of a blob that has turned public may have been promoted.
-	for i := 0; i < len(f.reading.Contents) && !f.reading.contentSights[index].Has(doc); i++ {
-		if other, ok := f.reading.Contents[i].Find(f.id); ok {
-			index, doc = i, other
-		}
-	}
 	f.useDoc(index, doc)
 	return true
 }
@@ -91,7 +85,7 @@ func (f *file) readBy(grammar segment.Grammars) bool {
 		return true
 	}
 	for i, c := range f.reading.Contents {
-		if doc, ok := c.Find(f.id); ok && c.Info(doc).Grammars.Covers(grammar) && f.reading.contentSights[i].Has(doc) {
+		if doc, ok := c.Find(f.id); ok && c.Info(doc).Grammars.Covers(grammar) {
 			f.useDoc(i, doc)
 			return true
 		}

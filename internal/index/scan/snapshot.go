@@ -27,6 +27,7 @@ type Snapshot struct {
 	Shard    uint32
 	Contents []Content
 	Stack    locations.Stack
+	Sights   *Sights
 	Table    *access.Table
 	// ContentBytes is the size of the blobs that it stores.
 	ContentBytes uint64

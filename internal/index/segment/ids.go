@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -39,11 +40,20 @@ func (s *Segment) buildIDs() {
 // Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
 // The first call takes about 10 ms for a million docs.
 func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
-	s.idsBuilt.Do(s.buildIDs)
-	for place := s.ids.home(&id); s.ids[place] != 0; place = s.ids.after(place) {
-		if doc := s.ids[place] - 1; *s.id(doc) == id {
-			return doc, true
-		}
+	for doc := range s.Copies(id) {
+		return doc, true
 	}
 	return 0, false
+}
+
+// Copies yields each doc that has an id, by tier.
+func (s *Segment) Copies(id blob.ID) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		s.idsBuilt.Do(s.buildIDs)
+		for place := s.ids.home(&id); s.ids[place] != 0; place = s.ids.after(place) {
+			if doc := s.ids[place] - 1; *s.id(doc) == id && !yield(doc) {
+				return
+			}
+		}
+	}
 }

@@ -1,63 +1,205 @@
 package segment
 
 import (
+	"bytes"
 	"math/bits"
+	"sync"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// Sieve is an index of short lines that is quick to build, and lives in memory. Each line has a signature,
-// and they are stored by row, so that a query tests 64 lines at a time. It may admit too many lines, never too few.
+// Sieve is an index of short lines that lives in memory. Each line has a signature, and they are stored by row, so that
+// a query tests 64 lines at a time, and any of those can be left out for nothing. It may admit too many lines, never too few.
+//
+// A word of 64 lines is signed by the first request that needs one of them, for all others. It is safe for concurrent use.
 type Sieve struct {
-	// rows has grams.SieveRows bitmaps of the lines, each of so many words.
-	rows  []uint64
-	words int
 	lines uint32
-
-	// Scratch space for Add.
-	folded []byte
-	slots  []uint32
-	set    []uint16
+	// readLine replaces a doc's text and definitions.
+	readLine func(line uint32, into *Doc)
+	pages    []sievePage
+	// width is the words in a row of a page.
+	width uint32
 }
 
-// NewSieve makes room for so many lines.
-func NewSieve(lines int) *Sieve {
-	words := (lines + 63) / 64
-	return &Sieve{rows: make([]uint64, words*grams.SieveRows), words: words}
+// sievePageWords make a row of a page one line of the processor's cache.
+const sievePageWords = 8
+
+type sievePage struct {
+	signing sync.Mutex
+	// signed has a bit for each word that may be read.
+	signed atomic.Uint32
+	// rows has grams.SieveRows of them, each of the sieve's width.
+	rows []uint64
 }
 
-// Len counts the lines that have been added.
-func (s *Sieve) Len() int { return int(s.lines) }
+// NewSieve takes the number of lines, and a function that replaces a doc's text and definitions with one's.
+func NewSieve(lines uint32, readLine func(line uint32, into *Doc)) *Sieve {
+	return &Sieve{lines: lines, readLine: readLine, pages: make([]sievePage, lines/64/sievePageWords+1), width: min(lines/64+1, sievePageWords)}
+}
 
-// Add takes the next line. Nothing may query the sieve until it has them all.
-func (s *Sieve) Add(line []byte, definitions []Definition) {
-	s.folded = planner.Fold(s.folded[:0], line)
-	s.slots = grams.AppendTextSlots(appendDefinitionSlots(s.slots[:0], line, definitions, 0), s.folded)
-	s.set = grams.AppendSieveRows(s.set[:0], s.slots)
-	word, bit := int(s.lines/64), uint64(1)<<(s.lines%64)
-	for _, row := range s.set {
-		s.rows[int(row)*s.words+word] |= bit
+// signingSpace is scratch space for sign.
+type signingSpace struct {
+	line         Doc
+	last, folded []byte
+	slots        []uint32
+	rows         []uint16
+}
+
+// sign fills a word of the rows, unless another request has.
+func (s *Sieve) sign(word uint32, sc *Scratch) {
+	const costOfLine = 500
+	page, column, space := &s.pages[word/sievePageWords], word%sievePageWords, &sc.signing
+	page.signing.Lock()
+	defer page.signing.Unlock()
+	if page.signed.Load()>>column&1 != 0 {
+		return
 	}
-	s.lines++
+	if page.rows == nil {
+		page.rows = make([]uint64, grams.SieveRows*s.width)
+	}
+	space.last = space.last[:0]
+	for line := word * 64; line < min(word*64+64, s.lines); line++ {
+		s.readLine(line, &space.line)
+		if text := space.line.Text; !bytes.Equal(text, space.last) {
+			space.last, space.folded = append(space.last[:0], text...), planner.Fold(space.folded[:0], text)
+			space.slots = grams.AppendTextSlots(appendDefinitionSlots(space.slots[:0], text, space.line.Definitions, 0), space.folded)
+			space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
+		}
+		for _, row := range space.rows {
+			page.rows[uint32(row)*s.width+column] |= 1 << (line % 64)
+		}
+		sc.work += costOfLine
+	}
+	page.signed.Or(1 << column)
 }
 
-// SieveBytes is about the memory that a sieve of so many lines takes.
-func SieveBytes(lines int) int { return (lines + 63) / 64 * 8 * grams.SieveRows }
-
-// Candidates yields the numbers of the lines that may satisfy a query. Its Estimate is exact.
-func (s *Sieve) Candidates(q *Query, sc *Scratch) Iterator {
-	if s.lines == 0 {
+// Candidates yields those of some lines that may satisfy a query. Its Estimate is exact.
+// One request must always give a sieve the same lines.
+func (s *Sieve) Candidates(q *Query, among *Subset, sc *Scratch) Iterator {
+	if among.size == 0 {
 		return Empty
 	}
-	found := &sifted{sieve: s, scratch: sc, mesh: q.root.mesh(), word: -1}
-	for word := range s.words {
-		found.count += bits.OnesCount64(found.sift(word))
+	found, ok := sc.siftings[siftingKey{s, q}]
+	if !ok {
+		found = s.siftAll(q, among, sc)
 	}
 	if found.count == 0 {
 		return Empty
 	}
+	return &sifted{sifting: found, word: End}
+}
+
+type siftingKey struct {
+	sieve *Sieve
+	query *Query
+}
+
+// sifting is the lines of a sieve that pass a mesh.
+type sifting struct {
+	sieve   *Sieve
+	scratch *Scratch
+	among   *Subset
+	mesh    mesh
+	count   int
+	// few has the first of them: all, unless they are over fewSifted.
+	few []uint32
+}
+
+const fewSifted = 256
+
+// siftAll counts a query's lines, and remembers that for the rest of the request.
+func (s *Sieve) siftAll(q *Query, among *Subset, sc *Scratch) *sifting {
+	found := sc.siftingArena.New()
+	*found = sifting{sieve: s, scratch: sc, among: among, mesh: q.root.mesh()}
+	few := sc.takeBlocks()
+	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
+		passed := found.sift(line / 64)
+		found.count += bits.OnesCount64(passed)
+		if found.count <= fewSifted {
+			few = appendBits(few, line&^63, passed)
+		}
+	}
+	found.few = sc.blocks.Clone(few)
+	sc.giveBlocks(few)
+	if sc.siftings == nil {
+		sc.siftings = map[siftingKey]*sifting{}
+	}
+	if !sc.stopped {
+		sc.siftings[siftingKey{s, q}] = found
+	}
 	return found
+}
+
+// sift returns which of a word's lines pass. It yields now and then. Once the request is to stop, all of an unsigned word do.
+func (f *sifting) sift(word uint32) uint64 {
+	const spendEvery = 10_000
+	if f.scratch.work >= spendEvery {
+		f.scratch.spend()
+	}
+	page, column, lines := &f.sieve.pages[word/sievePageWords], word%sievePageWords, f.among.word(word)
+	if page.signed.Load()>>column&1 == 0 {
+		if f.scratch.stopped {
+			return lines
+		}
+		f.sieve.sign(word, f.scratch)
+	}
+	return f.keep(&f.mesh, page.rows[column:], lines)
+}
+
+func (f *sifting) keep(m *mesh, rows []uint64, lines uint64) uint64 {
+	const costOfRow = 3
+	switch m.op {
+	case planner.Literal:
+		for i := 0; i < len(m.rows) && lines != 0; i++ {
+			lines &= rows[uint32(m.rows[i])*f.sieve.width]
+			f.scratch.work += costOfRow
+		}
+		return lines
+	case planner.And:
+		for i := 0; i < len(m.kids) && lines != 0; i++ {
+			lines = f.keep(&m.kids[i], rows, lines)
+		}
+		return lines
+	case planner.Or:
+		var kept uint64
+		for i := range m.kids {
+			kept |= f.keep(&m.kids[i], rows, lines)
+		}
+		return kept
+	case planner.All:
+		return lines
+	}
+	return 0
+}
+
+// sifted is an Iterator over a sifting.
+type sifted struct {
+	*sifting
+	// passed has the lines of one word.
+	word   uint32
+	passed uint64
+}
+
+func (f *sifted) Estimate() int { return f.count }
+
+func (f *sifted) Seek(line uint32) uint32 {
+	if later := between(f.few, line, End); len(later) > 0 {
+		return later[0]
+	}
+	if f.count == len(f.few) {
+		return End
+	}
+	for line = f.among.Seek(line); line != End; line = f.among.Seek(line&^63 + 64) {
+		if word := line / 64; word != f.word {
+			f.word, f.passed = word, f.sift(word)
+		}
+		if later := f.passed >> (line % 64); later != 0 {
+			return line + uint32(bits.TrailingZeros64(later))
+		}
+	}
+	return End
 }
 
 // mesh is a clause with a sieve's rows for its literals.
@@ -73,65 +215,4 @@ func (c *clause) mesh() mesh {
 		m.kids = append(m.kids, kid.mesh())
 	}
 	return m
-}
-
-// sifted is the lines of a sieve that pass a mesh.
-type sifted struct {
-	sieve   *Sieve
-	scratch *Scratch
-	mesh    mesh
-	count   int
-	// passed has the lines of one word.
-	word   int
-	passed uint64
-}
-
-func (f *sifted) Estimate() int { return f.count }
-
-func (f *sifted) Seek(line uint32) uint32 {
-	for ; line < f.sieve.lines; line = line&^63 + 64 {
-		if word := int(line / 64); word != f.word {
-			f.word, f.passed = word, f.sift(word)
-		}
-		if later := f.passed >> (line % 64); later != 0 {
-			return line + uint32(bits.TrailingZeros64(later))
-		}
-	}
-	return End
-}
-
-// sift returns which of a word's lines pass. It yields now and then, but goes on even if the request is to stop.
-func (f *sifted) sift(word int) uint64 {
-	const spendEvery = 10_000
-	if f.scratch.work >= spendEvery {
-		f.scratch.spend()
-	}
-	lines := min(64, f.sieve.lines-uint32(word)*64)
-	return f.keep(&f.mesh, word, ^uint64(0)>>(64-lines))
-}
-
-func (f *sifted) keep(m *mesh, word int, lines uint64) uint64 {
-	const costOfRow = 3
-	switch m.op {
-	case planner.Literal:
-		for i := 0; i < len(m.rows) && lines != 0; i++ {
-			lines &= f.sieve.rows[int(m.rows[i])*f.sieve.words+word]
-			f.scratch.work += costOfRow
-		}
-		return lines
-	case planner.And:
-		for i := 0; i < len(m.kids) && lines != 0; i++ {
-			lines = f.keep(&m.kids[i], word, lines)
-		}
-		return lines
-	case planner.Or:
-		var kept uint64
-		for i := range m.kids {
-			kept |= f.keep(&m.kids[i], word, lines)
-		}
-		return kept
-	case planner.All:
-		return lines
-	}
-	return 0
 }

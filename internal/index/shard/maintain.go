@@ -168,19 +168,27 @@ func (s *Shard) runMerge(inputs []run, quiet bool) job {
 			return err
 		}
 		defer merged.letGo()
+		sights, err := s.prepareSights(ctx, func(v *version) ([]content, []run) { return v.contents, replaced(v.runs, inputs, merged) })
+		if err != nil {
+			return err
+		}
 
 		s.write.Lock()
 		defer s.write.Unlock()
-		runs := slices.Clone(s.current.runs)
-		first := slices.Index(runs, inputs[0])
-		runs = slices.Delete(runs, first, first+len(inputs))
-		if merged.Len() > 0 {
-			runs = slices.Insert(runs, first, merged)
-		}
-		s.install(s.current.contents, runs, nil)
+		s.install(s.current.contents, replaced(s.current.runs, inputs, merged), nil, sights)
 		s.auditDue = s.auditDue || expired(inputs, snap.Horizon) > 0
 		return nil
 	})
+}
+
+// replaced returns runs with a merge's output in place of its inputs.
+func replaced(runs, inputs []run, merged run) []run {
+	first := slices.Index(runs, inputs[0])
+	runs = slices.Delete(slices.Clone(runs), first, first+len(inputs))
+	if merged.Len() > 0 {
+		runs = slices.Insert(runs, first, merged)
+	}
+	return runs
 }
 
 func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, quiet bool) (run, error) {
@@ -225,7 +233,7 @@ func (s *Shard) audit(ctx context.Context) error {
 			if spans.Tiers() == 0 {
 				unplaced = append(unplaced, info)
 			} else if spans.Tiers()&^locations.Private == 0 {
-				withdrawn = withdrawn || snap.searchable[i].InPublicSight(doc)
+				withdrawn = withdrawn || snap.searchable[i].IsFiledAsPublic(doc)
 			}
 		}
 		s.countDead(c, unplaced, withdrawn)
@@ -233,7 +241,7 @@ func (s *Shard) audit(ctx context.Context) error {
 	return nil
 }
 
-// countDead also calls for a sweep if some doc has been withdrawn from the public, whose searches look at it until then.
+// countDead also calls for a sweep if some doc has been withdrawn from the public, whose searches must step over it until then.
 func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 	s.write.Lock()
 	defer s.write.Unlock()
@@ -302,6 +310,10 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 				return err
 			}
 		}
+		sights, err := s.prepareSights(ctx, func(v *version) ([]content, []run) { return merged, v.runs })
+		if err != nil {
+			return err
+		}
 
 		s.write.Lock()
 		defer s.write.Unlock()
@@ -312,7 +324,7 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 		}
 		contents := slices.DeleteFunc(slices.Concat(merged, s.current.contents), func(c content) bool { return slices.Contains(parts, c.part) })
 		slices.SortStableFunc(contents, func(a, b content) int { return int(b.Len()) - int(a.Len()) })
-		s.install(contents, s.current.runs, nil)
+		s.install(contents, s.current.runs, nil, sights)
 		// An audit that ran meanwhile counted for the inputs.
 		s.auditDue = s.auditDue || slices.ContainsFunc(parts, func(p *part) bool { return p.dead > 0 })
 		return nil

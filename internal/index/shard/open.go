@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -80,7 +81,7 @@ func open(dir disk.Path, table *access.Table, loss *Loss) (*Shard, error) {
 	return s, nil
 }
 
-// labelAll finds each segment's labels, which aren't stored.
+// labelAll finds each segment's labels and the shard's sights, which aren't stored.
 func (s *Shard) labelAll(ctx context.Context) (err error) {
 	s.write.Lock()
 	defer s.write.Unlock()
@@ -91,7 +92,7 @@ func (s *Shard) labelAll(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	s.install(contents, s.current.runs, nil)
+	s.install(contents, s.current.runs, nil, new(scan.Sights))
 	return nil
 }
 

@@ -177,7 +177,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 		return scan.Snapshot{}, ErrEpoch
 	}
 	return scan.Snapshot{
-		Shard: snap.Shard, Contents: snap.searchable, Stack: snap.stack, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: snap,
+		Shard: snap.Shard, Contents: snap.searchable, Stack: snap.stack, Sights: snap.sights, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: snap,
 	}, nil
 }
 

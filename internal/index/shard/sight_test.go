@@ -173,24 +173,25 @@ func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
 	}
 }
 
-func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
+// The sieve of a run's paths is all that requests build for later ones.
+func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 	w := manyOwnFiles(t)
-	req := &wire.SearchRequest{View: w.now("content:absent")}
+	req := &wire.SearchRequest{View: w.now("path:absent")}
 	whole := cost.Total(w.search(req, member(1, 20)).Work)
-	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sight built")
+	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sieve built")
 
-	t.Run("a deadline stops it, and the next request goes on", func(t *testing.T) {
+	t.Run("a stop loses nothing, and the next request goes on", func(t *testing.T) {
 		w := manyOwnFiles(t)
 		late := member(1, 21)
 		late.Deadline = time.Now()
-		tries := 1
-		for resp := w.search(req, late); resp.OutOfBudget; resp = w.search(req, late) {
-			require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
-			require.Less(t, tries, 10_000)
-			tries++
-		}
-		require.Greater(t, tries, 1)
-		w.check(all(w.now("abcd")), member(1, 21))
+		resp := w.search(req, late)
+		require.True(t, resp.OutOfBudget)
+		require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
+		work := cost.Total(resp.Work)
+		require.Less(t, work, whole/2)
+		work += cost.Total(w.search(req, member(1, 21)).Work)
+		require.Less(t, work, whole+whole/10)
+		w.check(all(w.now("f123")), member(1, 21))
 	})
 	t.Run("a request that is cancelled stops", func(t *testing.T) {
 		w := manyOwnFiles(t)
@@ -228,7 +229,7 @@ func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
 	w.expire()
 	w.settle(w.shards[0])
 
-	req := &wire.SearchRequest{View: w.now("content:absent")}
+	req := &wire.SearchRequest{View: w.now("absent")}
 	first := cost.Total(w.search(req, member(1, 2, 3)).Work)
 	for _, caller := range []scan.Run{member(1, 2, 4), member(1, 5), member(2), member(1, 2, 3, 4, 5, 6)} {
 		require.Less(t, cost.Total(w.search(req, caller).Work), first/20)
@@ -239,7 +240,6 @@ func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
 }
 
 func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
-	knownbug.Expect(t, "files that many callers read through many small reader lists are indexed in memory again for each caller")
 	w := newWorld(t, 1)
 	w.push(1, babbledFiles(rand.New(rand.NewPCG(5, 5)), 50))
 	for list, files := range map[uint32]int{1: 1500, 2: 1500, 3: 1500, 4: 5, 5: 5} {
@@ -247,7 +247,7 @@ func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
 		w.push(10+list, babbledFiles(rand.New(rand.NewPCG(uint64(list), 5)), files))
 	}
 	w.settle(w.shards[0])
-	req := &wire.SearchRequest{View: w.now("content:absent")}
+	req := &wire.SearchRequest{View: w.now("absent")}
 	first := cost.Total(w.search(req, member(1, 2, 3, 4)).Work)
 	require.Less(t, cost.Total(w.search(req, member(1, 2, 3, 5)).Work), first/20)
 }
@@ -271,6 +271,28 @@ var withdrawals = map[string]func(w *world, s secret){
 		w.pushMerged(s, access.Public(ownerOfList(s.list), 0))
 		w.setWord(s.repo, 0)
 	},
+	"removed by a push": func(w *world, s secret) {
+		w.pushMerged(s, access.Public(ownerOfList(s.list), 0))
+		w.removeAll(s)
+	},
+	"removed by a push to the member's repository": func(w *world, s secret) {
+		w.pushMerged(s, access.Private(1))
+		w.removeAll(s)
+	},
+	"made private, with nothing merged": func(w *world, s secret) {
+		w.pushReadable()
+		w.setWord(s.repo, access.Public(ownerOfList(s.list), 0))
+		w.push(s.repo, s.files())
+		w.setWord(s.repo, access.Private(s.list))
+	},
+}
+
+func (w *world) removeAll(s secret) {
+	files := s.files()
+	for path := range files {
+		files[path] = deleted
+	}
+	w.push(s.repo, files)
 }
 
 func (w *world) pushMerged(s secret, word access.Word) {
@@ -280,30 +302,77 @@ func (w *world) pushMerged(s secret, word access.Word) {
 	w.settle(w.shards[0])
 }
 
-func assertWithdrawalsHide(t *testing.T, afterwards func(*world)) {
-	for _, withdraw := range withdrawals {
-		with := func(s secret) *world {
-			w := newWorld(t, 1)
-			withdraw(w, s)
-			w.push(5, map[string]string{"later.txt": "Its run is merged with the withdrawal's.\n"})
-			afterwards(w)
-			return w
-		}
-		assertSameWork(t, with(guessed), with(unguessed), (*world).now)
+func TestWorkTellsNothingOfWithdrawnFiles(t *testing.T) {
+	for name, withdraw := range withdrawals {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			right, wrong := newWorld(t, 1), newWorld(t, 1)
+			for w, s := range map[*world]secret{right: guessed, wrong: unguessed} {
+				withdraw(w, s)
+				w.push(5, map[string]string{"later.txt": "Its run is merged with the withdrawal's.\n"})
+			}
+			for _, next := range []struct {
+				when string
+				step func(*world)
+			}{
+				{"at once", func(*world) {}},
+				{"after a restart", func(w *world) { w.shards[0] = w.open(w.checkpoint(w.shards[0])) }},
+				{"after a merge", func(w *world) { w.settle(w.shards[0]) }},
+				{"after the sweep", func(w *world) { w.expire(); w.settle(w.shards[0]) }},
+			} {
+				next.step(right)
+				next.step(wrong)
+				t.Run(next.when, func(t *testing.T) { assertSameWork(t, right, wrong, (*world).now) })
+			}
+		})
 	}
 }
 
-func TestWorkTellsNothingOfWithdrawnFilesAfterTheSweep(t *testing.T) {
-	t.Parallel()
-	assertWithdrawalsHide(t, func(w *world) {
-		w.expire()
-		w.settle(w.shards[0])
-	})
+// The repository has been opened to the caller, while a push that may remove the secret isn't published yet.
+func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
+	for name, word := range map[string]access.Word{"made public": public, "shared": access.Private(1)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			with := func(s secret) *world {
+				w := newWorld(t, 1)
+				w.pushMerged(s, word)
+				return w
+			}
+			assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View {
+				view := w.now(source)
+				view.Withheld = []uint32{guessed.repo, unguessed.repo}
+				return view
+			})
+		})
+	}
 }
 
-func TestWorkTellsNothingOfWithdrawnFilesAtOnce(t *testing.T) {
-	knownbug.Expect(t, "until a sweep, a search's time tells of code that its caller could once read")
-	assertWithdrawalsHide(t, func(*world) {})
+// A caller can keep a snapshot for minutes, and with it their lists of that time.
+func TestWorkTellsNothingOfFilesPushedAfterTheSnapshot(t *testing.T) {
+	for name, after := range map[string]func(w *world, s secret){
+		"to a list that the caller had": func(w *world, s secret) {
+			w.setWord(s.repo, access.Private(1))
+			w.push(s.repo, s.files())
+		},
+		"and public for a moment": func(w *world, s secret) {
+			w.push(s.repo, s.files())
+			w.removeAll(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var epoch uint64
+			with := func(s secret) *world {
+				w := newWorld(t, 1)
+				w.pushReadable()
+				epoch = w.epoch()
+				after(w, s)
+				w.settle(w.shards[0])
+				return w
+			}
+			assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View { return view(source, epoch, w.epoch()) })
+		})
+	}
 }
 
 // Each push makes new runs and segments, which last for moments. What is kept of them lasts until others push it out.

@@ -142,7 +142,9 @@ type version struct {
 	stack    locations.Stack
 	// searchable has one for each of contents.
 	searchable []scan.Content
-	stats      Stats
+	// sights is nil until the shard is open.
+	sights *scan.Sights
+	stats  Stats
 	// outdated means that some segment is of an earlier release.
 	outdated bool
 	// unwritten is the size of the segments that are only in memory.
@@ -158,15 +160,22 @@ func stackOf(runs []run) locations.Stack {
 	return stack
 }
 
+func searchable(contents []content) []scan.Content {
+	all := make([]scan.Content, len(contents))
+	for i, c := range contents {
+		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted, Labels: c.labels}
+	}
+	return all
+}
+
 func newVersion(contents []content, runs []run) *version {
-	v := &version{contents: contents, runs: runs, stack: stackOf(runs)}
+	v := &version{contents: contents, runs: runs, stack: stackOf(runs), searchable: searchable(contents)}
 	v.refs.Store(1)
 	for p := range v.parts() {
 		p.data.Retain()
 		v.stats.IndexBytes += uint64(p.data.Size())
 	}
 	for _, c := range contents {
-		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted, Labels: c.labels})
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if !c.onDisk {
@@ -226,9 +235,15 @@ func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 }
 
 // install makes a new current version, and runs also, if set, at the same instant.
-// The caller holds write.
-func (s *Shard) install(contents []content, runs []run, also func()) {
+// Large new parts should come with sights that were prepared for them. The caller holds write.
+func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*scan.Sights) {
 	old, next := s.current, newVersion(contents, runs)
+	if old.sights != nil {
+		prepared = append(prepared, old.sights)
+	}
+	if len(prepared) > 0 {
+		next.sights = scan.NewSights(next.searchable, next.stack, s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
+	}
 	for p := range next.parts() {
 		p.hold()
 	}
@@ -242,6 +257,17 @@ func (s *Shard) install(contents []content, runs []run, also func()) {
 		p.drop()
 	}
 	old.Release()
+}
+
+// prepareSights returns those that the shard would have with other parts. It spares install that work, so the caller mustn't hold write.
+func (s *Shard) prepareSights(ctx context.Context, change func(*version) ([]content, []run)) (*scan.Sights, error) {
+	snap, err := s.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	contents, runs := change(snap.version)
+	return scan.NewSights(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.sights), ctx.Err()
 }
 
 // with returns c with more promotions, which need not be sorted.

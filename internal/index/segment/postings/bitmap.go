@@ -32,6 +32,15 @@ func (m *Bitmap) Empty() bool { return m.union == 0 }
 // IntersectBytes clears the values whose bits are clear in a stored bitmap, which Slack must follow.
 func (m *Bitmap) IntersectBytes(bitmap []byte) { m.intersect(bitmap[m.first/8:]) }
 
+// IntersectWords is IntersectBytes for a bitmap whose words a function returns.
+func (m *Bitmap) IntersectWords(word func(index uint32) uint64) {
+	m.union = 0
+	for i := range m.words {
+		m.words[i] &= word(m.first/64 + uint32(i))
+		m.union |= m.words[i]
+	}
+}
+
 // intersect takes a stored bitmap from m's first value on.
 func (m *Bitmap) intersect(bitmap []byte) {
 	var union uint64

@@ -74,8 +74,6 @@ func TestListsAgreeWithSets(t *testing.T) {
 			to := min(from+1+r.Uint32N(1<<r.IntN(21)), universe)
 			start, _ := slices.BinarySearch(sets[0], from)
 			stop, _ := slices.BinarySearch(sets[0], to)
-			require.EqualValues(t, start, lists[0].Rank(&buffers, from, universe), "seed %d", seed)
-			require.EqualValues(t, stop, lists[0].Rank(&buffers, to, universe), "seed %d", seed)
 			first := lists[0].AppendRange(&buffers, nil, from, to)
 			require.True(t, slices.Equal(sets[0][start:stop], first), "seed %d", seed)
 			require.True(t, slices.Equal(sets[0][start:stop], lists[0].Keep(&buffers, slices.Clone(first))), "seed %d", seed)

@@ -1,0 +1,103 @@
+package locations
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Lives says which of a run's positions are live, given the runs above it. It is the same for all callers, and is immutable.
+type Lives struct {
+	// public has the public positions that are live at the newest epoch.
+	public Sight
+	// dead has the positions that aren't, whoever could read them.
+	dead    segment.Subset
+	endings segment.Endings
+	// lists are the reader lists that any position has, as are listSet's. Their rows of the run's keys begin at firstRow.
+	lists    List
+	listSet  *roaring.Bitmap
+	firstRow int
+}
+
+// NewLives returns those of a run that has none above it. They are right for epochs from the horizon on.
+func (r *Run) NewLives(horizon uint64, pacer *sched.Pacer) *Lives {
+	lives := &Lives{public: r.newPublicSight(), dead: segment.NewSubset(r.Positions()), firstRow: r.seekKeyRow(ByReaders, 1)}
+	for _, row := range r.keys[lives.firstRow:r.seekKeyRow(ByReaders+1, 0)] {
+		lives.lists = append(lives.lists, row.id)
+	}
+	lives.listSet = roaring.BitmapOf(lives.lists...)
+	return lives.without(r, r.endedWithin(pacer), horizon)
+}
+
+// Under returns the lives of a run once a newer one lies above it. Newer runs must come in order, but may repeat what others held.
+func (l *Lives) Under(r, newer *Run, horizon uint64, pacer *sched.Pacer) *Lives {
+	return l.without(r, r.endedBy(newer, pacer), horizon)
+}
+
+func (l *Lives) without(r *Run, ended iter.Seq[segment.Ending], horizon uint64) *Lives {
+	var endings []segment.Ending
+	for ending := range ended {
+		if !l.dead.Has(ending.Number) {
+			endings = append(endings, ending)
+		}
+	}
+	if len(endings) == 0 {
+		return l
+	}
+	next := *l
+	next.public, next.dead = l.public.fork(nil), l.dead.Fork(nil)
+	for _, ending := range endings {
+		next.dead.Add(ending.Number)
+		next.public.Remove(r, ending.Number)
+	}
+	next.endings = l.endings.With(endings, horizon)
+	return &next
+}
+
+// Lists returns the reader lists that any position has, live or not. The caller must not change them.
+func (l *Lives) Lists() *roaring.Bitmap { return l.listSet }
+
+// SightAt returns the sight at an epoch of a caller who has some of the Lists. It has the public positions that came
+// later and are live still. It takes sc's memory, and tells spend of its work. If that says to stop, the sight isn't whole.
+func (l *Lives) SightAt(r *Run, epoch uint64, lists List, sc *segment.Scratch, spend func(ns int) bool) Sight {
+	const costOfList, costOfPosition, costOfEnding, positionsAtOnce = 30, 2, 10, 4096
+	v, dead := l.public.fork(sc), l.dead.Fork(sc)
+	for position := range l.endings.At(epoch) {
+		if !spend(costOfEnding) {
+			return v
+		}
+		dead.Remove(position)
+		if r.At(position).Word().IsPublic() {
+			v.sieved.Add(position)
+		}
+	}
+	public := v.Estimate()
+	for i := range lists.IndexesIn(l.lists) {
+		rows := r.keys[l.firstRow+i:]
+		for some := range slices.Chunk(r.postings[rows[0].start:rows[1].start], positionsAtOnce) {
+			if !spend(costOfList + costOfPosition*len(some)) {
+				return v
+			}
+			v.sieved.AddExcept(some, &dead)
+			r.removeUnborn(&v.sieved, some, epoch)
+		}
+	}
+	v.private = v.Estimate() - public
+	return v
+}
+
+// removeUnborn takes out those of some positions that came after an epoch. By then the caller may have lost their list.
+func (r *Run) removeUnborn(from *segment.Subset, positions []uint32, epoch uint64) {
+	if r.LastEpoch() <= epoch {
+		return
+	}
+	for _, position := range positions {
+		if r.At(position).epoch() > epoch {
+			from.Remove(position)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package scan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// How long a search takes must tell no more than its answer does. So a request reads every index through a sight, which
+// takes out what its caller can't read before anything is counted, intersected or planned. Above that, no code meets it.
+//
+// A request makes its own sights from the shard's Sights, in a few nanoseconds for each private file that the caller
+// reads, and in at most a few bits for each file of the shard. Nothing of them outlasts it.
+
+// look finds the sights of every shard. They are those of the content epoch, which ranks go by. If the request must
+// stop first, it is left blind: it has an error, and must read no index even after it resumes.
+func (r *request) look() {
+	// No query could spare this work, so it doesn't make a round less brief.
+	spendLimit := r.spendLimit
+	r.spendLimit = 0
+	for _, s := range r.shards {
+		r.reading = s
+		s.runSights, s.contentSights = r.runSightLists.Make(len(s.Stack)), r.contentSightLists.Make(len(s.Contents))
+		if !r.run.Ranker.Admin && r.err == nil {
+			r.lookAt(s)
+		}
+		var seen int64
+		for i, in := range s.Contents {
+			seen += in.TextInSight(s.contentSights[i])
+		}
+		s.fromDisk = r.run.MemoryPerShard > 0 && seen > r.run.MemoryPerShard
+	}
+	if spendLimit > 0 {
+		r.spendLimit = spendLimit + time.Duration(r.work.IndexNs)
+	}
+	r.reading, r.blind = nil, r.err != nil
+}
+
+func (r *request) lookAt(s *shardView) {
+	runSights, contentSights := r.runSightArena.Make(len(s.Stack)), r.contentSightArena.Make(len(s.Contents))
+	ownLists := r.listArena.Make(len(s.Stack))
+	for i := range s.Contents {
+		contentSights[i] = r.publicSightOf(&s.Sights.contents[i])
+	}
+	for i, run := range s.Stack {
+		lives := s.Sights.lives[i]
+		ownLists[i] = r.ownListsAmong(lives.Lists())
+		runSights[i] = lives.SightAt(run, r.view.ContentEpoch, ownLists[i], &r.scratch, r.scratch.Spend)
+		r.withhold(run, &runSights[i], contentSights)
+	}
+	for i, run := range s.Stack {
+		sight, lists := &runSights[i], ownLists[i]
+		for j := range contentSights {
+			r.addOwnDocs(&contentSights[j], &s.Sights.contents[j].private[i], lists, sight)
+		}
+		if sight.Estimate() < int(run.Positions()) {
+			s.runSights[i] = sight
+		}
+	}
+	for i, in := range s.Contents {
+		if contentSights[i].Len() < int(in.Len()) {
+			s.contentSights[i] = &contentSights[i]
+		}
+	}
+}
+
+// publicSightOf returns the docs that have a public location at the content epoch. It also has those that gained one later, and have it still.
+func (r *request) publicSightOf(in *contentSights) segment.Sight {
+	sight := in.public.Fork(&r.scratch)
+	for doc := range in.endings.At(r.view.ContentEpoch) {
+		if !r.spend(costOfTest) {
+			break
+		}
+		sight.Add(in.segment.Extent(doc))
+	}
+	return sight
+}
+
+// ownListsAmong returns the caller's reader lists that are among some.
+func (r *request) ownListsAmong(lists *roaring.Bitmap) locations.List {
+	own := r.run.Ranker.Lists
+	if own == nil || !own.Intersects(lists) {
+		return nil
+	}
+	return roaring.And(own, lists).ToArray()
+}
+
+// withhold takes the view's withheld repositories out of the sight of a run, and out of public sights the docs that only those made public.
+func (r *request) withhold(run *locations.Run, sight *locations.Sight, public []segment.Sight) {
+	for _, repo := range r.view.Withheld {
+		var last blob.ID
+		for _, position := range run.With(locations.ByRepo, repo) {
+			if !r.spend(costOfFind) {
+				return
+			}
+			sight.Remove(run, position)
+			at := run.At(position)
+			if !at.Word().IsPublic() || at.Blob() == last {
+				continue
+			}
+			last = at.Blob()
+			if !r.isPublic(last) {
+				r.removeCopies(last, public)
+			}
+		}
+	}
+}
+
+func (r *request) removeCopies(id blob.ID, from []segment.Sight) {
+	for i, in := range r.reading.Contents {
+		for doc := range in.Copies(id) {
+			from[i].Remove(in.Extent(doc))
+		}
+	}
+}
+
+// isPublic reports whether a blob has a public location at the content epoch that isn't withheld.
+func (r *request) isPublic(id blob.ID) bool {
+	r.file.spans = r.reading.Stack.Find(id, r.file.spans)
+	r.refs = r.file.spans.OneOfBestTier(r.view.ContentEpoch, publicFilter{r}, r.refs)
+	return len(r.refs) > 0
+}
+
+// publicFilter is the locations.Filter of isPublic.
+type publicFilter struct{ *request }
+
+// Test implements locations.Filter.
+func (f publicFilter) Test(at locations.Ref) locations.Verdict {
+	switch {
+	case !f.spend(costOfTest):
+		return locations.Stop
+	case !at.Word().IsPublic() || f.view.Withholds(at.Repo()):
+		return locations.Reject
+	}
+	return locations.Accept
+}
+
+// Narrow implements locations.Filter.
+func (f publicFilter) Narrow(rest locations.Remainder) segment.Iterator {
+	return f.iteratorOf(rest.With(locations.ByReaders, 0))
+}
+
+// addOwnDocs adds those of a run's private docs whose positions are in the caller's sight of it, given their lists.
+func (r *request) addOwnDocs(sight *segment.Sight, private *privateDocs, lists locations.List, positions *locations.Sight) {
+	const costOfDoc, docsAtOnce = 8, 4096
+	for i := range lists.IndexesIn(private.lists) {
+		for docs := range slices.Chunk(private.docs[private.starts[i]:private.starts[i+1]], docsAtOnce) {
+			if !r.spend(len(docs) * costOfDoc) {
+				return
+			}
+			for _, doc := range docs {
+				if positions.Has(doc.position) {
+					sight.Add(doc.extent)
+				}
+			}
+		}
+	}
+}
+
+// sightOf takes a run of the shard being read.
+func (r *request) sightOf(in *locations.Run) *locations.Sight {
+	return r.reading.runSights[slices.Index(r.reading.Stack, in)]
+}
+
+// seen returns the positions in the caller's sight of a run of the shard being read.
+func (r *request) seen(in *locations.Run) segment.Iterator { return in.Seen(r.sightOf(in)) }
+
+// seenOf returns what is in sight of one of a run's own lists. It narrows each only once, whatever the query.
+func (r *request) seenOf(in *locations.Run, list locations.List) segment.Iterator {
+	sight := r.sightOf(in)
+	if sight == nil || len(list) == 0 {
+		return r.iteratorOf(list)
+	}
+	seen, ok := r.seenLists[&list[0]]
+	if !ok {
+		if r.seenLists == nil {
+			r.seenLists = map[*uint32]locations.SeenList{}
+		}
+		seen = in.Narrow(sight, list)
+		r.seenLists[&list[0]] = seen
+	}
+	if seen.Estimate() == 0 {
+		return segment.Empty
+	}
+	own := r.seenListArena.New()
+	*own = seen
+	return own
+}
+
+func (r *request) seenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
+	return in.WithPath(r.sightOf(in), q, &r.scratch)
+}

@@ -1,0 +1,190 @@
+package scan
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Sights is what every caller's sights of a shard are made from, for any epoch from a horizon on. It says which locations
+// are live, and where their content is. A shard derives it as it changes, so no request builds anything that is kept for a caller.
+//
+// It is immutable, and shares with the Sights before it all that hasn't changed.
+type Sights struct {
+	stack locations.Stack
+	// lives is by run.
+	lives     []*locations.Lives
+	lastEpoch uint64
+	contents  []contentSights
+}
+
+// contentSights is the part of Sights for one segment.
+type contentSights struct {
+	segment *segment.Segment
+	// public has the docs that have a live public location at the newest epoch.
+	public  segment.Sight
+	endings segment.Endings
+	// private is by run.
+	private []privateDocs
+}
+
+// privateDocs are a segment's docs of the blobs at a run's private positions, which may be dead.
+type privateDocs struct {
+	// Those of lists[i] are docs[starts[i]:starts[i+1]], in order of position.
+	lists  locations.List
+	starts []uint32
+	docs   []privateDoc
+}
+
+type privateDoc struct {
+	position uint32
+	extent   segment.Extent
+}
+
+// listedDoc is a privateDoc with its reader list.
+type listedDoc struct {
+	list uint32
+	privateDoc
+}
+
+func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
+	if len(all) == 0 {
+		return privateDocs{}
+	}
+	order := func(doc listedDoc) uint64 { return uint64(doc.list)<<32 | uint64(doc.position) }
+	slices.SortFunc(all, sched.Paced(pacer, func(a, b listedDoc) int { return cmp.Compare(order(a), order(b)) }))
+	p := privateDocs{docs: make([]privateDoc, len(all))}
+	for i, doc := range all {
+		if i == 0 || doc.list != all[i-1].list {
+			p.lists, p.starts = append(p.lists, doc.list), append(p.starts, uint32(i))
+		}
+		p.docs[i] = doc.privateDoc
+	}
+	p.starts = append(p.starts, uint32(len(all)))
+	return p
+}
+
+// NewSights returns those of some parts. For each, it goes on from the first of some earlier Sights that has it.
+// So its work follows the size of the parts that those lack.
+func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Sights) *Sights {
+	all := &Sights{stack: stack, lives: make([]*locations.Lives, len(stack)), contents: make([]contentSights, len(contents))}
+	d := derivation{Sights: all, horizon: horizon, pacer: pacer, earlier: earlier}
+	for i, run := range stack {
+		all.lives[i] = d.livesOf(run, stack[i+1:])
+		all.lastEpoch = max(all.lastEpoch, run.LastEpoch())
+	}
+	for i := range contents {
+		all.contents[i] = d.sightsOf(&contents[i])
+	}
+	return all
+}
+
+// derivation is the state of NewSights.
+type derivation struct {
+	*Sights
+	horizon uint64
+	pacer   *sched.Pacer
+	earlier []*Sights
+	spans   locations.Spans
+}
+
+func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locations.Lives {
+	var lives *locations.Lives
+	var met locations.Stack
+	for _, old := range d.earlier {
+		if i := slices.Index(old.stack, run); i >= 0 && lives == nil {
+			lives, met = old.lives[i], old.stack
+		}
+	}
+	if lives == nil {
+		lives = run.NewLives(d.horizon, d.pacer)
+	}
+	for _, above := range newer {
+		if !slices.Contains(met, above) {
+			lives = lives.Under(run, above, d.horizon, d.pacer)
+		}
+	}
+	return lives
+}
+
+// earlierOf returns what is known of a segment, and the Sights that it is from.
+func (d *derivation) earlierOf(in *Content) (contentSights, *Sights) {
+	for _, old := range d.earlier {
+		for _, known := range old.contents {
+			if known.segment == in.Segment {
+				return known, old
+			}
+		}
+	}
+	return contentSights{segment: in.Segment, public: in.NewSight(segment.DocRange{End: in.firstPrivate()})}, new(Sights)
+}
+
+func (d *derivation) sightsOf(in *Content) contentSights {
+	known, from := d.earlierOf(in)
+	next := contentSights{segment: in.Segment, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
+	var endings []segment.Ending
+	for i, run := range d.stack {
+		if met := slices.Index(from.stack, run); met >= 0 {
+			next.private[i] = known.private[met]
+			continue
+		}
+		var positions locations.Positioner
+		var private []listedDoc
+		for doc, span := range d.inBoth(in.Segment, run) {
+			for list, position := range positions.Private(span) {
+				private = append(private, listedDoc{list, privateDoc{position, in.Extent(doc)}})
+			}
+			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
+				endings = d.updatePublic(&next, doc, from.lastEpoch, endings)
+			}
+		}
+		next.private[i] = newPrivateDocs(private, d.pacer)
+	}
+	next.endings = known.endings.With(endings, d.horizon)
+	return next
+}
+
+// updatePublic puts a doc in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
+func (d *derivation) updatePublic(in *contentSights, doc uint32, known uint64, endings []segment.Ending) []segment.Ending {
+	d.spans = d.stack.Find(in.segment.Key(doc).ID, d.spans)
+	switch since, until := d.spans.PublicPeriod(); {
+	case until == locations.Forever:
+		in.public.Add(in.segment.Extent(doc))
+	case in.public.Has(doc) || until > known:
+		in.public.Remove(in.segment.Extent(doc))
+		endings = append(endings, segment.Ending{Since: since, Epoch: max(until, known), Number: doc})
+	}
+	return endings
+}
+
+// inBoth yields a segment's docs whose blobs have events in a run, with those. It walks the smaller.
+func (d *derivation) inBoth(seg *segment.Segment, run *locations.Run) iter.Seq2[uint32, locations.Span] {
+	const perBlob = 200 * time.Nanosecond
+	byDoc := func(yield func(uint32, locations.Span) bool) {
+		for doc := range seg.Len() {
+			d.pacer.Did(perBlob)
+			if span, ok := run.Span(seg.Key(doc).ID); ok && !yield(doc, span) {
+				return
+			}
+		}
+	}
+	byBlob := func(yield func(uint32, locations.Span) bool) {
+		for id, span := range run.Spans() {
+			d.pacer.Did(perBlob)
+			for doc := range seg.Copies(id) {
+				if !yield(doc, span) {
+					return
+				}
+			}
+		}
+	}
+	if int(seg.Len()) < run.Blobs() {
+		return byDoc
+	}
+	return byBlob
+}

@@ -1,0 +1,177 @@
+package segment
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const wordsPerPage, numbersPerPage = 64, 64 * wordsPerPage
+
+// Subset is some of the numbers below a limit. It is a bitmap in pages, which a fork shares until it changes them.
+// It is an Iterator that keeps no place, so it may be shared once nothing changes it.
+type Subset struct {
+	// pages has nil for most that are empty.
+	pages []*subsetPage
+	// origin has the pages as they were at the fork. Those belong to others.
+	origin  []*subsetPage
+	size    int
+	scratch *Scratch
+}
+
+type subsetPage struct {
+	// used has a bit for each word that isn't zero.
+	used  uint64
+	words [wordsPerPage]uint64
+}
+
+// NewSubset returns an empty one.
+func NewSubset(limit uint32) Subset {
+	pages := make([]*subsetPage, limit/numbersPerPage+1)
+	return Subset{pages: pages, origin: pages}
+}
+
+// Fork returns a copy that may be changed. If sc isn't nil, that takes its memory, and lasts only as long as its request.
+func (s *Subset) Fork(sc *Scratch) Subset {
+	return Subset{pages: s.pages, origin: s.pages, size: s.size, scratch: sc}
+}
+
+// ownPage returns a page that no other Subset has.
+func (s *Subset) ownPage(index uint32) *subsetPage {
+	if page := s.pages[index]; page != s.origin[index] {
+		return page
+	}
+	return s.copyPage(index)
+}
+
+func (s *Subset) copyPage(index uint32) (page *subsetPage) {
+	sharesTable := &s.pages[0] == &s.origin[0]
+	if s.scratch == nil {
+		page = new(subsetPage)
+	} else {
+		page = s.scratch.pages.New()
+	}
+	if sharesTable && s.scratch == nil {
+		s.pages = slices.Clone(s.pages)
+	} else if sharesTable {
+		s.pages = s.scratch.pageTables.Clone(s.pages)
+	}
+	if shared := s.origin[index]; shared != nil {
+		*page = *shared
+	}
+	s.pages[index] = page
+	return page
+}
+
+// word has a bit for each of the 64 numbers from 64*index on.
+func (s *Subset) word(index uint32) uint64 {
+	if page := s.pages[index/wordsPerPage]; page != nil {
+		return page.words[index%wordsPerPage]
+	}
+	return 0
+}
+
+// addWord takes some bits, and not none.
+func (s *Subset) addWord(index uint32, numbers uint64) {
+	page := s.ownPage(index / wordsPerPage)
+	word := &page.words[index%wordsPerPage]
+	s.size += bits.OnesCount64(numbers &^ *word)
+	*word |= numbers
+	page.used |= 1 << (index % wordsPerPage)
+}
+
+// Has takes a number below the limit.
+func (s *Subset) Has(n uint32) bool { return s.word(n/64)>>(n%64)&1 != 0 }
+
+// Add takes a number below the limit.
+func (s *Subset) Add(n uint32) { s.addWord(n/64, 1<<(n%64)) }
+
+// AddRange adds [first, end).
+func (s *Subset) AddRange(first, end uint32) {
+	for ; first < end; first = first&^63 + 64 {
+		s.addWord(first/64, bitsBetween(first, end))
+	}
+}
+
+// AddExcept adds those of some increasing numbers that another Subset lacks.
+func (s *Subset) AddExcept(numbers []uint32, except *Subset) {
+	for len(numbers) > 0 {
+		index := numbers[0] / 64
+		var word uint64
+		for ; len(numbers) > 0 && numbers[0]/64 == index; numbers = numbers[1:] {
+			word |= 1 << (numbers[0] % 64)
+		}
+		word &^= except.word(index)
+		if word != 0 {
+			s.addWord(index, word)
+		}
+	}
+}
+
+// bitsBetween returns the bits of [first, end) in the word that has first.
+func bitsBetween(first, end uint32) uint64 {
+	return (uint64(1)<<min(end-first, 64) - 1) << (first % 64)
+}
+
+// Remove takes a number below the limit.
+func (s *Subset) Remove(n uint32) {
+	if !s.Has(n) {
+		return
+	}
+	page, index := s.ownPage(n/numbersPerPage), n/64%wordsPerPage
+	page.words[index] &^= 1 << (n % 64)
+	if page.words[index] == 0 {
+		page.used &^= 1 << index
+	}
+	s.size--
+}
+
+// Estimate implements Iterator. It is exact.
+func (s *Subset) Estimate() int { return s.size }
+
+// Seek implements Iterator.
+func (s *Subset) Seek(n uint32) uint32 {
+	if s.size == 0 || int(n/numbersPerPage) >= len(s.pages) {
+		return End
+	}
+	if later := s.word(n/64) >> (n % 64); later != 0 {
+		return n + uint32(bits.TrailingZeros64(later))
+	}
+	laterWords := ^uint64(1) << (n / 64 % wordsPerPage)
+	for index := n / numbersPerPage; int(index) < len(s.pages); index++ {
+		if page := s.pages[index]; page != nil && page.used&laterWords != 0 {
+			word := uint32(bits.TrailingZeros64(page.used & laterWords))
+			return index*numbersPerPage + word*64 + uint32(bits.TrailingZeros64(page.words[word]))
+		}
+		laterWords = ^uint64(0)
+	}
+	return End
+}
+
+// appendRange appends its numbers in [from, to).
+func (s *Subset) appendRange(dst []uint32, from, to uint32) []uint32 {
+	for from < to {
+		dst = appendBits(dst, from&^63, s.word(from/64)&bitsBetween(from, to))
+		from = from&^63 + 64
+		if from < to {
+			from = s.Seek(from)
+		}
+	}
+	return dst
+}
+
+func appendBits(dst []uint32, first uint32, word uint64) []uint32 {
+	for ; word != 0; word &= word - 1 {
+		dst = append(dst, first+uint32(bits.TrailingZeros64(word)))
+	}
+	return dst
+}
+
+// keep drops the numbers that it lacks, in place.
+func (s *Subset) keep(numbers []uint32) []uint32 {
+	kept := 0
+	for _, n := range numbers {
+		numbers[kept] = n
+		kept += int(s.word(n/64) >> (n % 64) & 1)
+	}
+	return numbers[:kept]
+}
