@@ -15,6 +15,10 @@ const (
 	labelsOfOneKind = 1 << labelBits
 	// AnyExtension is the label of a path with a newline, where $ may match before the end.
 	AnyExtension Label = 2 * labelsOfOneKind
+	// NoExtension is that of a name with no dot.
+	NoExtension = AnyExtension + 1
+	// LabelsOfLocation counts those of a location: its language's and its extension's.
+	LabelsOfLocation = 2
 )
 
 // LanguageLabel returns a language's label.
@@ -50,31 +54,32 @@ func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint3
 func (spans Spans) AppendLabels(dst []Label) []Label {
 	for _, s := range spans {
 		for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
-			dst = e.appendLabels(dst)
+			labels := e.Labels()
+			dst = append(dst, labels[:]...)
 		}
 	}
 	return dst
 }
 
-func (e Ref) appendLabels(dst []Label) []Label {
-	dst = append(dst, LanguageLabel(e.Language()))
-	if label, ok := ExtensionLabel(e.Path()); ok {
-		dst = append(dst, label)
+// Labels returns the location's.
+func (e Ref) Labels() [LabelsOfLocation]Label {
+	extension, ok := ExtensionLabel(e.Path())
+	if !ok {
+		extension = NoExtension
 	}
-	return dst
+	return [...]Label{LanguageLabel(e.Language()), extension}
 }
 
 // labelSet has a bit for each label.
-type labelSet [AnyExtension/64 + 1]uint64
+type labelSet [NoExtension/64 + 1]uint64
 
 // HasLabel reports whether a position with a property has one of some labels. The first call for a property reads all its positions.
 func (r *Run) HasLabel(property Kind, labels []Label) bool {
 	set := r.labelsByKind[property].Load()
 	if set == nil {
 		set = new(labelSet)
-		var space [2]Label
 		for _, position := range r.With(property, 0) {
-			for _, label := range r.At(position).appendLabels(space[:0]) {
+			for _, label := range r.At(position).Labels() {
 				set[label/64] |= 1 << (label % 64)
 			}
 		}

@@ -63,7 +63,8 @@ func (r *request) lookAt(s *shardView) {
 		}
 	}
 	for i, in := range s.Contents {
-		if contentSights[i].Len() < int(in.Len()) {
+		// Labels can tell of what the caller can't read, even where all docs are in sight.
+		if contentSights[i].Len() < int(in.Len()) || len(r.labels) > 0 {
 			s.contentSights[i] = &contentSights[i]
 		}
 	}

@@ -419,18 +419,39 @@ func TestReadsFromDiskAreChargedByWhatTheCallerCanRead(t *testing.T) {
 }
 
 func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
-	knownbug.Expect(t, "a search's time tells of the extension and language of a private copy of a public file")
-	with := func(s secret) *world {
-		w := newWorld(t, 1)
-		w.pushReadable()
+	copied := babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
+	copies := func(w *world, s secret) {
 		w.setWord(s.repo, access.Private(s.list))
-		copied := babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
-		w.push(1, map[string]string{"copied.go": copied})
 		w.push(s.repo, map[string]string{"a." + s.word: copied, "a." + s.extension: copied})
-		w.settle(w.shards[0])
-		return w
 	}
-	assertSameWork(t, with(guessed), with(unguessed), (*world).now)
+	for name, push := range map[string]func(w *world, s secret){
+		"of a public file": func(w *world, s secret) {
+			w.pushReadable()
+			w.push(1, map[string]string{"copied.go": copied})
+			copies(w, s)
+			w.settle(w.shards[0])
+		},
+		"of the member's file": func(w *world, s secret) {
+			w.pushReadable()
+			w.push(2, map[string]string{"copied.go": copied})
+			copies(w, s)
+			w.settle(w.shards[0])
+		},
+		"pushed after the merge, where all content is public": func(w *world, s secret) {
+			w.push(1, babbledFiles(rand.New(rand.NewPCG(3, 3)), 1000))
+			w.settle(w.shards[0])
+			copies(w, s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			right, wrong := newWorld(t, 1), newWorld(t, 1)
+			push(right, guessed)
+			push(wrong, unguessed)
+			assertSameWork(t, right, wrong, (*world).now)
+			require.Equal(t, []string{"3:a.rs"}, right.find("common lang:rust", member(guessed.list)))
+		})
+	}
 }
 
 func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
