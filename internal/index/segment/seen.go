@@ -59,6 +59,7 @@ type seenKey struct {
 }
 
 // seenList looks at a slot's list once in a request, whatever the query. If none of it is in sight, nothing else will.
+// If the slot has no list it looks at a stand-in, or a gram that only unreadable code has would take longer than one that nothing has.
 func (s *Segment) seenList(slot uint32) *seenList {
 	sc, key := s.scratch, seenKey{s.stored, slot}
 	if seen, ok := sc.seen[key]; ok {
@@ -69,15 +70,15 @@ func (s *Segment) seenList(slot uint32) *seenList {
 	}
 	seen := sc.seenLists.New()
 	sc.seen[key] = seen
-	seen.stored = s.countOf(slot)
-	sc.work += costOfRead // Even if there is no list, so that a request's turns don't show that.
-	if seen.stored == 0 {
-		return seen
-	}
+	place, isListed := s.placeOf(slot)
+	sc.work += costOfRead
 	list := sc.lists.New()
-	*list = postings.Open((*listReader)(s), s.listsAt+s.offsetOf(slot), seen.stored, s.blocks)
-	density := float64(seen.stored) / float64(s.blocks)
-	seen.seenSet = s.sample(int(seen.stored), func(dst []uint32, p piece) []uint32 { return s.appendSeen(dst, list, density, p) })
+	*list = postings.Open((*listReader)(s), s.listsAt+place.at, place.count, s.blocks)
+	density := float64(place.count) / float64(s.blocks)
+	found := s.sample(int(place.count), func(dst []uint32, p piece) []uint32 { return s.appendSeen(dst, list, density, p) })
+	if isListed {
+		*seen = seenList{found, place.count}
+	}
 	return seen
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // secret is a repository that the caller can't read.
@@ -455,7 +454,6 @@ func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
 }
 
 func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
-	knownbug.Expect(t, "each gram that only private code has costs a search one look at its list")
 	readsBeside := func(s secret) uint64 {
 		w := newWorld(t, 1)
 		w.setWord(s.repo, access.Private(s.list))
