@@ -82,19 +82,22 @@ type campaign struct {
 	record    string
 	// earlier holds each cache, and the store, as it was when it was last damaged.
 	earlier map[string]folder
+	// flags are given to each role at its next start.
+	flags map[string][]string
 }
 
 func begin(t *testing.T, seed uint64) *campaign {
 	c := &campaign{T: t, random: oracle.NewGenerator(seed, 0), store: t.TempDir(), sleepers: newSleepers(), earlier: map[string]folder{}}
+	c.flags = map[string][]string{
+		harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--rebuild-after", "1h"},
+		harness.Gateway: {"--log-level", "warn"}, // not a line for each request
+	}
 	c.Fleet = harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 3, harness.Gateway: 1, harness.Shard: 2},
 		Shards:  shards, Replicas: 2, Supervised: true,
 		StoreFlags: []string{"--store", c.store},
 		Env:        []string{"SPUR_CHECKPOINT_EVERY=" + checkpointEvery.String(), "SPUR_SCRUB_EVERY=" + scrubEvery.String()},
-		Flags: map[string][]string{
-			harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--rebuild-after", "1h"},
-			harness.Gateway: {"--log-level", "warn"}, // not a line for each request
-		},
+		Flags:      c.flags,
 	})
 	c.admin = c.Members(harness.Gateway)[0].Admin
 	c.witnesses = newWitnesses(t, c.admin)

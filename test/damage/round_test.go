@@ -41,6 +41,7 @@ func (c *campaign) round(number int, sparesStore bool) (damages []*damage) {
 		m.Kill()
 	}
 	c.awaitAnswers()
+	c.misplaceGateway()
 
 	c.note("wipe every cache, so that the store is the only copy")
 	// The gateway keeps its newest objects in memory.
@@ -62,6 +63,7 @@ func (c *campaign) round(number int, sparesStore bool) (damages []*damage) {
 // it loses etcd along with every cache, which also puts the log's archive to use.
 func (c *campaign) lastRound() (damages []*damage) {
 	c.note("the last round is idle, and spares every cache")
+	oldEtcd := c.Members(harness.Etcd)[0].Backup()
 	objects, sleeping := c.objectsOfIndexedPushes()
 	c.AwaitHealthy()
 	if !*onlyCaches {
@@ -70,13 +72,15 @@ func (c *campaign) lastRound() (damages []*damage) {
 	c.awaitRepair()
 	noteComplaints(damages, inStore)
 
-	c.note("wipe etcd and every cache, and recover")
+	c.requireRefusesOldLog(oldEtcd)
+
+	c.note("wipe etcd and every cache, and recover before the archive's last object has landed")
 	c.KillAll()
-	for _, m := range c.Members(harness.Etcd, harness.Catalog, harness.Shard) {
-		require.NoError(c, os.RemoveAll(m.Dir))
-	}
+	c.wipe(harness.Etcd, harness.Catalog, harness.Shard)
+	land := c.holdBackNewestArchived()
 	// What may be lost is younger than the wait for repair, in which nothing that matters was written.
 	c.run("recover", "--data", c.TempDir(), "--store", c.store, "--accept-loss")
+	land()
 	c.StartAll()
 	c.awaitWhole()
 	c.run("verify", "--server", c.admin.URL)

@@ -257,12 +257,14 @@ func (c *campaign) whileShardsArePaused(do func()) {
 }
 
 func (c *campaign) mistypeTheGatewaysStore() {
-	c.note("a gateway on another store")
+	c.note("a gateway on another store, and then on a fresh copy of its own")
 	gateway, usual := c.Members(harness.Gateway)[0], c.flags[harness.Gateway]
-	gateway.Kill()
-	c.flags[harness.Gateway] = slices.Concat(usual, []string{"--store", emptyStore(c.T)})
-	gateway.Start()
-	requireRefusesPushes(c.T, c.admin)
+	for _, store := range []func() string{func() string { return emptyStore(c.T) }, func() string { return harness.CopyOfStore(c, c.store) }} {
+		gateway.Kill()
+		c.flags[harness.Gateway] = slices.Concat(usual, []string{"--store", store()})
+		gateway.Start()
+		requireRefusesPushes(c.T, c.admin)
+	}
 	gateway.Kill()
 	c.flags[harness.Gateway] = usual
 	c.StartAll()

@@ -162,6 +162,37 @@ func TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter(t *testing.T) {
 	})
 }
 
+func TestNoEntryThatAShardProcessWasGivenStopsARecoveredOrRestoredCluster(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		var given []*wire.BeginResponse
+		goOn := func() {
+			given = append(given, c.begin(admin, 0))
+			require.NoError(t, c.restart())
+			given = append(given, c.begin(admin, 0))
+			time.Sleep(3 * snapshotAge)
+			for _, entry := range given {
+				lost := &wire.ReportLostEntry{Epoch: entry.Head, Hash: entry.HeadHash, Writer: archive.WriterOf(entry.Leader)}
+				_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: lost}})
+				require.NoError(t, err)
+			}
+		}
+		goOn()
+		c.recoverFrom(c.copyOfStore())
+		goOn()
+
+		backup, restored := memstore.New(), memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		goOn() // The restore gives these up, as the operator has accepted.
+		_, err = restore(t, backup, restored)
+		require.NoError(t, err)
+		c.recoverFrom(restored)
+		goOn()
+		require.NoError(t, c.restart())
+	})
+}
+
 func TestAStoreThatIsEmptiedUnderTheClusterTakesNoPushUntilItIsAdopted(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		prover := storeproof.New(c.store)
