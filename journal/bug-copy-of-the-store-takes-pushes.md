@@ -6,18 +6,21 @@ Reading for the fix found three more of the kind. A shard process on the copy co
 **Cause.** The copy has the marker.
 
 **Fix.** The cluster's store is the leader's, so the leader looks there for each new object of a push or a checkpoint before it logs the command. That replaces the uploader's second read of the marker. A shard process calls nothing lost until the leader has found its probe.
-A new leader stops if its store's archive ends before the snapshot horizon, or if it lacks the newest bundle that was begun after that end. It takes no push before it has checked.
+
+The log names the archive's newest object. A follower that lacks it lets the others take the lead first. A new leader that lacks it takes no push until it has listed the archive, and stops if that ends before the snapshot horizon.
 
 | Option | Why not |
 |---|---|
 | Replace the marker more often | It only shortens the time |
 | Let any catalog look | A machine's gateway and catalog have the same flags, so they would be on the copy together |
 | Wait until the uploader's store shows the leader's next archive object | Up to a second for each push |
+| Stop a new leader that lacks the newest bundle | Tried, and undone. A tester of the cluster lost that one bundle along with the leader, and every catalog then stopped, for good |
+| Have every new leader list the archive before it takes a push | Tried. By default that is twice 7,200 names in pages of 100, so seconds at each change of leader |
 | Take the push if the leader's store doesn't answer | Failing to see proves nothing. Instead [such a leader gives way](bug-leader-that-cannot-checkpoint-stays.md) |
 
-A new leader still takes a copy for the store if that lacks only pushes whose upload began before the copy was made, and the copy is younger than `--snapshot-age`.
+**Still open.** If no other catalog can lead, one whose copy is younger than `--snapshot-age` does. To it, that copy looks just like the cluster's own store after the loss of its newest objects, and a catalog must go on with that.
 
-**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, `TestTheLogNamesNoObjectThatOnlyACopyOfTheStoreHas`, `TestACopyOfTheStoreFailsAProbe` and `TestACatalogOnACopyOfTheStoreDoesNotLead`.
+**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, and those of `catalog/stored_test.go`. One case of `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone` is marked as a known bug.
 
-**Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it. Pushes now need the leader to reach the store.
-If the store loses a bundle in the second before the leader crashes, the next one takes it for a copy, and asks for `spur adopt-store`.
+**Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it.
+If only the leader loses its way to the store, pushes wait about 6 seconds for another, where they didn't wait. One entry a second names an object of the archive, and each follower looks for it.

@@ -67,6 +67,8 @@ type Batch struct {
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// This leader can't copy the log to the store, or can't checkpoint. A catalog whose store works takes over.
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	// If set: the leader's newest object of the archive, which the log hasn't named before.
+	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
 	// If set, it takes the place of Meta.store_marker, before the commands.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -269,6 +271,13 @@ func (x *Batch) GetAiling() bool {
 		return x.Ailing
 	}
 	return false
+}
+
+func (x *Batch) GetArchived() string {
+	if x != nil {
+		return x.Archived
+	}
+	return ""
 }
 
 func (x *Batch) GetStoreMarker() *StoreMarker {
@@ -4324,6 +4333,8 @@ type Meta struct {
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// As in the newest Batch.
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	// As in the newest Batch of this generation that had one.
+	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
 	// The tokens that were added before this epoch have ended.
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
 	// If not zero: the log was rolled back, and once had another entry at this epoch. No catalog runs until a recovery.
@@ -4578,6 +4589,13 @@ func (x *Meta) GetAiling() bool {
 		return x.Ailing
 	}
 	return false
+}
+
+func (x *Meta) GetArchived() string {
+	if x != nil {
+		return x.Archived
+	}
+	return ""
 }
 
 func (x *Meta) GetTokensFrom() uint64 {
@@ -5108,7 +5126,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xf5\x06\n" +
+	"\tlog.proto\x12\x04spur\"\x92\a\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5144,7 +5162,8 @@ const file_log_proto_rawDesc = "" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
-	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x124\n" +
+	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
+	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
 	"\f_floor_limit\"K\n" +
 	"\vStoreMarker\x12\x0e\n" +
@@ -5498,7 +5517,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xb5\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd2\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5534,7 +5553,8 @@ const file_log_proto_rawDesc = "" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
-	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1f\n" +
+	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
+	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
 	"tokensFrom\x12\x1d\n" +
 	"\n" +

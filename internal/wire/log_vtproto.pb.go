@@ -56,6 +56,15 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.Archived) > 0 {
+		i -= len(m.Archived)
+		copy(dAtA[i:], m.Archived)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Archived)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Ailing {
 		i--
 		if m.Ailing {
@@ -3994,6 +4003,15 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.Archived) > 0 {
+		i -= len(m.Archived)
+		copy(dAtA[i:], m.Archived)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Archived)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Ailing {
 		i--
 		if m.Ailing {
@@ -4861,6 +4879,10 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.Ailing {
 		n += 3
+	}
+	l = len(m.Archived)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AccessEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
@@ -6507,6 +6529,10 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Ailing {
 		n += 3
 	}
+	l = len(m.Archived)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.AccessEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
 	}
@@ -7501,6 +7527,38 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ailing = bool(v != 0)
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Archived = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)
@@ -17197,6 +17255,38 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ailing = bool(v != 0)
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Archived = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)

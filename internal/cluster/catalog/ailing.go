@@ -18,33 +18,42 @@ const (
 	// A follower takes over after fitProbes probes in a row, each within probeTime. A leader whose store has just come back has recovered by then.
 	fitProbes = 3
 	probeTime = time.Second
-	// ailingRest keeps catalogs that all ail from passing the lead round and round.
+	// ailingRest is for a catalog that has ailed though its probes passed. Catalogs that all do would pass the lead round and round.
 	ailingRest = time.Minute
 )
 
 // ailment is what a replica knows of its fitness to lead. It is safe for concurrent use.
 type ailment struct {
 	mu sync.Mutex
-	// archived is when the archive was last current, or this replica began to lead.
-	archived time.Time
+	// archiveDue is when the archive is stale, unless it has been brought up to date by then.
+	archiveDue time.Time
 	// The run of failed checkpoints began at firstFailure, which is zero if there is none.
 	firstFailure, lastFailure time.Time
-	// ailed is when it last said that it ails.
-	ailed time.Time
-	// probes counts its good probes in a row under a leader that ails.
+	// restsUntil is when it may relieve another again.
+	restsUntil time.Time
+	// probes counts its good probes in a row while the leader ails.
 	probes int
 }
 
+// beginTerm leaves time to list a large archive.
 func (a *ailment) beginTerm(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.archived, a.firstFailure, a.probes = now, time.Time{}, 0
+	a.archiveDue, a.firstFailure, a.probes = now.Add(archiveTimeout), time.Time{}, 0
 }
 
 func (a *ailment) noteArchived(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.archived = now
+	a.archiveDue = now.Add(archiveAilsAfter)
+}
+
+func (a *ailment) noteArchiveFailed(began time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if due := began.Add(archiveAilsAfter); due.Before(a.archiveDue) {
+		a.archiveDue = due
+	}
 }
 
 func (a *ailment) noteCheckpoint(now time.Time, failure error) {
@@ -64,19 +73,19 @@ func (a *ailment) ails(now time.Time, checkpointEvery time.Duration) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	cannotCheckpoint := !a.firstFailure.IsZero() && a.lastFailure.Sub(a.firstFailure) >= checkpointEvery
-	if !cannotCheckpoint && now.Sub(a.archived) < archiveAilsAfter {
-		return false
-	}
-	a.ailed = now
-	return true
+	return cannotCheckpoint || now.After(a.archiveDue)
 }
 
-func (a *ailment) noteProbe(good bool) {
+func (a *ailment) noteProbe(now time.Time, good, leads bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.probes++
 	if !good {
 		a.probes = 0
+	}
+	// A follower may take over before the leader has made as many.
+	if leads && a.probes >= fitProbes-1 {
+		a.restsUntil = now.Add(ailingRest)
 	}
 }
 
@@ -84,20 +93,16 @@ func (a *ailment) noteProbe(good bool) {
 func (a *ailment) canRelieve(now time.Time) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.probes >= fitProbes && now.Sub(a.ailed) >= ailingRest
+	return a.probes >= fitProbes && now.After(a.restsUntil)
 }
 
-// watchLeader probes the store for as long as another replica leads and ails.
+// watchLeader probes the store for as long as the leader ails, which may be this replica.
 func (r *replica) watchLeader() {
 	for wait.Sleep(r.ctx, probeTime/2) {
 		meta := r.state.Meta()
-		if !meta.Ailing || meta.Leader == r.name {
-			r.ailment.noteProbe(false)
-			continue
-		}
 		ctx, cancel := context.WithTimeout(r.ctx, probeTime)
-		err := archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
+		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil
 		cancel()
-		r.ailment.noteProbe(err == nil)
+		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
 	}
 }

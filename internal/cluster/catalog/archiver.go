@@ -38,6 +38,10 @@ type archiver struct {
 	recent  recentEntries
 	// marked is the last marker that this replica stored.
 	marked atomic.Pointer[termMarker]
+	// unlogged is the name of its newest object, until an entry takes it.
+	unlogged atomic.Pointer[string]
+	// current is the last term in which its store was found not to be left behind.
+	current atomic.Uint64
 
 	// The fields below are used by one goroutine at a time. They belong to one term as leader, and
 	// term is its first epoch.
@@ -103,6 +107,7 @@ func (r *replica) keepArchive() {
 		if r.ctx.Err() != nil || errors.Is(err, errNotLeader) {
 			continue
 		}
+		r.ailment.noteArchiveFailed(lastTry)
 		upkeepFailures.WithLabelValues("archive").Inc()
 		if time.Since(lastComplaint) > archiveTimeout {
 			lastComplaint = time.Now()
@@ -164,9 +169,11 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	} else if len(anchor) > 0 && (anchor[0].Id != a.anchorID || a.anchorCopies < 2) {
 		tail.Anchor = anchor
 	}
-	if err := archive.Write(ctx, r.Store, kind, archive.WriterOf(r.name), tail); err != nil {
+	name, err := archive.Write(ctx, r.Store, kind, archive.WriterOf(r.name), tail)
+	if err != nil {
 		return err
 	}
+	a.unlogged.Store(&name)
 	a.noteStored(tail, fresh)
 	return nil
 }
@@ -198,12 +205,20 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	if a.term == term {
 		return nil
 	}
+	// Pushes then needn't wait for the listings, which may take seconds.
+	if r.hasNewestArchived(ctx) {
+		a.current.Store(term)
+		r.applied.Fire()
+	}
 	own, err := r.compareWithStore(ctx)
 	if err != nil && !onlyStopsDeletes(err) {
 		return err
 	}
-	if err := r.checkNotLeftBehind(ctx, own, term); err != nil {
-		return err
+	if a.current.Load() != term {
+		if err := r.checkNotLeftBehind(ctx, own, term); err != nil {
+			return err
+		}
+		a.current.Store(term)
 	}
 	if err := r.markStore(ctx, term); err != nil {
 		return err

@@ -153,6 +153,7 @@ type replica struct {
 	late         lateObjects
 	finds        singleflight.Group
 	ailment      ailment
+	mayBeOnCopy  atomic.Bool
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -188,7 +189,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.watchArchive, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}
@@ -245,6 +246,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
 		r.ailment.beginTerm(now)
+		r.archiver.unlogged.Store(nil)
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)

@@ -58,6 +58,8 @@ type cluster struct {
 	undeletable sync.Map
 	// archiveUnlistable makes it fail their listings of the archive.
 	archiveUnlistable atomic.Bool
+	// archiveListing holds up their listings of the archive.
+	archiveListing gate
 	// deletedBy holds, by name, the member that deleted an object.
 	deletedBy sync.Map
 	// visible is the newest visible epoch in the log.
@@ -204,6 +206,9 @@ func (s memberStore) List(ctx context.Context, each func(string) error) error {
 func (s memberStore) ListArchive(ctx context.Context, each func(string) error) error {
 	if s.m.archiveUnlistable.Load() {
 		return syscall.EIO
+	}
+	if err := s.m.archiveListing.pass(ctx); err != nil {
+		return err
 	}
 	return s.Store.ListArchive(ctx, each)
 }

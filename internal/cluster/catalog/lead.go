@@ -84,6 +84,9 @@ func (r *replica) campaign() {
 	if now := time.Now(); meta.Deaf && r.sought.lasts(now) || meta.Ailing && r.ailment.canRelieve(now) {
 		due = 0
 	}
+	if r.mayBeOnCopy.Load() {
+		due = 2 * electionAfter
+	}
 	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
 		return
 	}
@@ -130,6 +133,9 @@ func (r *replica) write() (nodes int, wrote written) {
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
 		batch.Ailing = r.ailment.ails(now, r.CheckpointEvery)
+		if name := r.archiver.unlogged.Swap(nil); name != nil {
+			batch.Archived = *name
+		}
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved)
 		}

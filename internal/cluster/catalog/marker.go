@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -91,42 +89,6 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 		err = archive.ErrOtherStore
 	}
 	return found, err
-}
-
-var errLeftBehind = fmt.Errorf("%w (this one has an earlier state of the cluster's store)", archive.ErrOtherStore)
-
-// checkNotLeftBehind stops a new leader whose store is a copy that was made under the last one. Such a copy has
-// the marker, but its archive ends early, and it lacks the bundles that came since. own was listed in this term.
-func (r *replica) checkNotLeftBehind(ctx context.Context, own archive.Listing, term uint64) error {
-	archived := own.Newest().Last
-	var meta *wire.Meta
-	var newest string
-	if err := r.read(func(v *state.View) error {
-		meta, newest = v.Meta(), v.NewestBundle(archived)
-		return nil
-	}); err != nil || meta.StoreMarker == nil || meta.LastPush == 0 {
-		return err
-	}
-	behind := archived < meta.SnapshotHorizon // That horizon waits for the archive.
-	if !behind && newest != "" {
-		err := archive.Find(ctx, r.Store, newest)
-		behind = errors.Is(err, objstore.ErrNotFound)
-		if !behind && err != nil {
-			return err
-		}
-	}
-	if !behind {
-		return nil
-	}
-	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, nil)
-	if err != nil || found.Adopted {
-		return err
-	}
-	if r.termStart.Load() != term {
-		return errNotLeader
-	}
-	r.fail(errLeftBehind)
-	return errLeftBehind
 }
 
 // lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it goes on

@@ -44,9 +44,9 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	return r.find(ctx, objects)
 }
 
-// find first waits for this term's marker, which shows that the leader's own store has been checked.
+// find first waits until the leader's own store has been checked in this term.
 func (r *replica) find(ctx context.Context, objects []string) error {
-	if err := r.until(ctx, func() bool { return !r.leads() || r.ownMarker() != nil }); err != nil {
+	if err := r.until(ctx, func() bool { return !r.leads() || r.archiver.current.Load() == r.termStart.Load() }); err != nil {
 		return err
 	}
 	if !r.leads() {

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -11,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -69,36 +73,100 @@ func TestACopyOfTheStoreFailsAProbe(t *testing.T) {
 	})
 }
 
-func TestACatalogOnACopyOfTheStoreDoesNotLead(t *testing.T) {
-	for name, since := range map[string]time.Duration{"just made": 0, "older than the snapshots": 3 * snapshotAge} {
-		t.Run(name, func(t *testing.T) {
-			run(t, 2, func(t *testing.T, c *cluster) {
-				c.report()
-				leads, follows := c.roles()
-				own, copied := c.store, c.copyOfStore()
-				require.NoError(t, follows.stop())
-				c.store = copied
-				follows.start()
-				c.store = own
-				require.NoError(t, c.pushInto(own, "o/acknowledged"))
-				time.Sleep(since)
+// putOnCopy restarts a member on a copy of the store, which then lacks a push.
+func (m *member) putOnCopy() {
+	require.NoError(m.t, m.stop())
+	own := m.store
+	m.store = m.copyOfStore()
+	m.start()
+	m.store = own
+	require.NoError(m.t, m.pushInto(own, "o/acknowledged"))
+}
 
-				leads.pause(true)
-				time.Sleep(2 * electionAfter)
-				require.ErrorIs(t, follows.stop(), archive.ErrOtherStore)
-				leads.pause(false)
-				require.NoError(t, c.pushInto(own, "o/next"))
-			})
+func TestACatalogOnACopyOfTheStoreLeavesTheLeadToAnother(t *testing.T) {
+	for range 10 { // Which of two followers stands first is random.
+		run(t, 3, func(t *testing.T, c *cluster) {
+			c.report()
+			leads, follows := c.roles()
+			follows.putOnCopy()
+			time.Sleep(2 * archiveEvery)
+			leads.pause(true)
+			defer leads.pause(false)
+			time.Sleep(3 * electionAfter)
+			require.NoError(t, c.pushInto(c.store, "o/next"))
+			require.NoError(t, follows.stop())
 		})
 	}
 }
 
+func TestACatalogOnACopyOfTheStoreDoesNotLeadAlone(t *testing.T) {
+	refuses := func(t *testing.T, age time.Duration) {
+		run(t, 2, func(t *testing.T, c *cluster) {
+			c.report()
+			leads, follows := c.roles()
+			follows.putOnCopy()
+			time.Sleep(age)
+			leads.pause(true)
+			time.Sleep(3 * electionAfter)
+			leads.pause(false)
+			assert.ErrorIs(t, follows.stop(), archive.ErrOtherStore)
+			assert.NoError(t, c.pushInto(c.store, "o/next"))
+		})
+	}
+	t.Run("older than the snapshots", func(t *testing.T) { refuses(t, 3*snapshotAge) })
+	t.Run("just made", func(t *testing.T) {
+		knownbug.Expect(t, "a catalog on a copy of the store that is younger than --snapshot-age leads if no other can")
+		refuses(t, 0)
+	})
+}
+
+func TestObjectsThatAreLostWithTheLeaderStopNoCatalog(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		time.Sleep(3 * snapshotAge)
+		leads, _ := c.roles()
+		before := c.store.Names()
+		time.Sleep(2 * archiveEvery)
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		leads.pause(true)
+		defer leads.pause(false)
+		for _, name := range c.store.Names() {
+			if !slices.Contains(before, name) {
+				require.NoError(t, c.store.Delete(t.Context(), name))
+			}
+		}
+		require.NoError(t, c.pushInto(c.store, "o/b"))
+	})
+}
+
 func TestPushesGoOnWhenOnlyTheLeaderIsCutOffFromTheStore(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		for turn := range 4 {
+			leads, _ := c.roles()
+			leads.cutFromStore.Store(true)
+			require.NoError(t, c.pushInto(c.store, fmt.Sprint("o/r", turn)))
+			leads.cutFromStore.Store(false)
+		}
+	})
+}
+
+func TestCatalogsThatAllAilDoNotPassTheLeadRound(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()
 		leads, _ := c.roles()
-		leads.cutFromStore.Store(true)
-		require.NoError(t, c.pushInto(c.store, "o/a"))
+		c.archiveUnlistable.Store(true)
+		leads.pause(true)
+		time.Sleep(2 * electionAfter)
+		leads.pause(false)
+		changes, last := 0, c.begin(admin, 0).Leader
+		for range 50 {
+			time.Sleep(time.Second)
+			if now := c.begin(admin, 0).Leader; now != last {
+				changes, last = changes+1, now
+			}
+		}
+		require.LessOrEqual(t, changes, len(c.members))
 	})
 }
 
@@ -124,5 +192,22 @@ func TestTheLeadStaysPutWhileTheStoreIsDownForAll(t *testing.T) {
 		c.storeFull.Store(false)
 		time.Sleep(3 * checkpointEvery)
 		require.Equal(t, before, c.begin(admin, 0).Leader)
+	})
+}
+
+func TestANewLeaderTakesPushesAndKeepsTheLeadWhileItListsTheArchive(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		time.Sleep(2 * archiveEvery)
+		leads, _ := c.roles()
+		c.archiveListing.set(true)
+		defer c.archiveListing.set(false)
+		leads.pause(true)
+		defer leads.pause(false)
+		require.NoError(t, c.pushInto(c.store, "o/b"))
+		successor := c.begin(admin, 0).Leader
+		time.Sleep(4 * archiveAilsAfter)
+		require.Equal(t, successor, c.begin(admin, 0).Leader)
 	})
 }

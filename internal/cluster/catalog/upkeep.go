@@ -72,7 +72,9 @@ func (r *replica) keepCheckpoints() {
 		}
 		due = time.Now().Add(r.CheckpointEvery)
 		err := r.checkpoint(ctx, uploader)
-		r.ailment.noteCheckpoint(time.Now(), err)
+		if r.ownMarker() != nil { // None succeeds before that.
+			r.ailment.noteCheckpoint(time.Now(), err)
+		}
 		if errors.Is(err, state.ErrDamaged) {
 			r.fail(err)
 		}

@@ -140,7 +140,7 @@ func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.
 		return nil, err
 	}
 	// This mark names no checkpoint. It tells the next run whose objects these are, if this one is cut short.
-	if err := archive.Write(ctx, c.To, archive.Backup, c.writer(), &wire.LogTail{Cluster: &wire.Cluster{Id: cluster}}); err != nil {
+	if _, err := archive.Write(ctx, c.To, archive.Backup, c.writer(), &wire.LogTail{Cluster: &wire.Cluster{Id: cluster}}); err != nil {
 		return nil, err
 	}
 	return archive.List(ctx, c.To)

@@ -137,22 +137,22 @@ func Entries(tail *wire.LogTail) []log.Entry {
 }
 
 // Write stores a tail as one new object.
-func Write(ctx context.Context, store objstore.Store, kind Kind, writer uint64, tail *wire.LogTail) error {
+func Write(ctx context.Context, store objstore.Store, kind Kind, writer uint64, tail *wire.LogTail) (name string, _ error) {
 	raw, err := tail.MarshalVT()
 	if err != nil {
-		return err
+		return "", err
 	}
 	o := Object{Cluster: tail.Cluster.Id, Writer: writer, Kind: kind, After: tail.After, Last: tail.After + uint64(len(tail.Payloads))}
-	_, err = store.Put(ctx, objstore.Archive, o.label(), o.Last, frame.Seal(frame.Compress(o.header(), raw), 0))
-	return err
+	return store.Put(ctx, objstore.Archive, o.label(), o.Last, frame.Seal(frame.Compress(o.header(), raw), 0))
 }
 
 // WriteTwice stores a tail that no later one will overlap.
 func WriteTwice(ctx context.Context, store objstore.Store, kind Kind, writer uint64, tail *wire.LogTail) error {
-	if err := Write(ctx, store, kind, writer, tail); err != nil {
+	if _, err := Write(ctx, store, kind, writer, tail); err != nil {
 		return err
 	}
-	return Write(ctx, store, kind, writer, tail)
+	_, err := Write(ctx, store, kind, writer, tail)
+	return err
 }
 
 // Read returns an object's tail, checked.

@@ -65,7 +65,8 @@ func TestOnlyASeedLetsAnEmptyLogStartOnAUsedStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, example()[:1], archive.Entries(seed))
 
-	require.NoError(t, archive.Write(t.Context(), store, archive.Open, 2, archive.NewTail(cluster, example())))
+	_, err = archive.Write(t.Context(), store, archive.Open, 2, archive.NewTail(cluster, example()))
+	require.NoError(t, err)
 	_, err = archive.ForEmptyLog(t.Context(), store)
 	require.ErrorIs(t, err, archive.ErrUsed, "a seed is good for one start")
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -159,6 +160,7 @@ func (t *txn) recordLineage() {
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
 	if t.since(4) {
 		t.update.Writer = archive.WriterOf(t.batch.Leader)
+		t.meta.Archived = cmp.Or(t.batch.Archived, t.meta.Archived)
 	}
 	if t.since(4) && t.batch.StoreMarker != nil {
 		t.meta.StoreMarker = t.batch.StoreMarker
@@ -173,7 +175,7 @@ func (t *txn) recordLineage() {
 	if t.since(4) {
 		t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
 	}
-	t.meta.Cluster.Generation, t.meta.LostEntry = generation.Id, 0
+	t.meta.Cluster.Generation, t.meta.LostEntry, t.meta.Archived = generation.Id, 0, ""
 	if generation.EndsTokens {
 		t.meta.TokensFrom = t.meta.Epoch
 	}

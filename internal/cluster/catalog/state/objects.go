@@ -31,7 +31,7 @@ func (v *View) held(object string) bool {
 	return false
 }
 
-// NewObjects returns the objects that a push or a checkpoint names, and that nothing holds yet.
+// NewObjects returns the objects that a push or a checkpoint names, and that nothing holds yet. It leaves out those for which the fold will refuse it.
 func (v *View) NewObjects(cmd *wire.Command) (objects []string) {
 	for _, ref := range cmd.GetAccept().GetBundles() {
 		objects = append(objects, ref.Object)
@@ -42,30 +42,7 @@ func (v *View) NewObjects(cmd *wire.Command) (objects []string) {
 	for _, file := range cmd.GetCommitCheckpoint().GetCheckpoint().GetFiles() {
 		objects = append(objects, file.Parts...)
 	}
-	return slices.DeleteFunc(objects, v.held)
-}
-
-// NewestBundle returns the held bundle that was begun last, or "" if none was begun from an epoch on. It may miss those behind the snapshot horizon.
-func (v *View) NewestBundle(from uint64) (newest string) {
-	consider := func(push *wire.Push) {
-		for _, ref := range push.Bundles {
-			_, _, begun, _ := objstore.ParseName(ref.Object)
-			if begun >= from {
-				newest, from = ref.Object, begun
-			}
-		}
-	}
-	for _, row := range v.between(in(tableSettled).epoch(from), in(tableSettled).end()) {
-		push := &wire.Push{}
-		v.decode(row, push)
-		consider(push)
-	}
-	for _, queue := range v.backlog.byRepo {
-		for _, pending := range queue {
-			consider(pending.Push)
-		}
-	}
-	return newest
+	return slices.DeleteFunc(objects, func(object string) bool { return v.held(object) || v.Collectable(object) })
 }
 
 func errStale(what string) *api.Error {
