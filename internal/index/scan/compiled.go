@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"regexp/syntax"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // cachedQueries carries a query from its probe to its fetch, a sixth of a second at peak.
-// Each may hold DFAs, so there are no more. It holds no results.
+// Each may hold a few megabytes of DFAs, so there are no more. It holds no results.
 const cachedQueries = 64
 
 var compiledQueries, _ = lru.New[string, *compiled](cachedQueries) // It fails only for a size under 1.
@@ -85,9 +86,10 @@ func compile(source string) (*compiled, error) {
 			}
 		}
 	}
+	matchers := match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(source) })
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
-			c.patterns[i] = compilePattern(term.Pattern)
+			c.patterns[i] = compilePattern(term.Pattern, matchers)
 		}
 		if term.Kind == query.Path {
 			c.patterns[i].preparePath(term.Pattern)
@@ -131,13 +133,23 @@ func (p *pattern) preparePath(source *query.Pattern) {
 	}
 }
 
-func compilePattern(source *query.Pattern) pattern {
+// regexTerms counts the terms that may need a large DFA.
+func regexTerms(q *query.Query) (count int) {
+	for _, term := range q.Terms {
+		if term.Pattern != nil && term.Pattern.Regexp.Op != syntax.OpLiteral {
+			count++
+		}
+	}
+	return count
+}
+
+func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 	plan := planner.For(source)
 	refinement := sync.OnceValue(func() *planner.Plan { return planner.Refine(source) })
 	p := pattern{
 		unplanned: plan.Op == planner.All && refinement().Op == planner.All,
 		inContent: segment.Compile(plan, false).Refined(refinement),
-		matcher:   sync.OnceValue(func() *match.Matcher { return match.Compile(source) }),
+		matcher:   sync.OnceValue(func() *match.Matcher { return matchers.Compile(source) }),
 	}
 	p.inPaths = p.inContent.Rough()
 	if source.Multiline {

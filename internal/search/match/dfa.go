@@ -43,7 +43,8 @@ type dfa struct {
 	states []string
 	rows   map[string]uint32
 	starts [contextCount]uint32
-	memory int
+	// memory is what it holds, of mostMemory. counted is what its Group knows of.
+	memory, mostMemory, counted int
 	// building is the steps that its states have taken, and wasFull says that it has had to forget them.
 	building int
 	wasFull  bool
@@ -58,10 +59,10 @@ type dfa struct {
 // A state's header is its context, with searching if a match may still start later.
 const searching = 0x80
 
-func newDFA(prog *program, alphabet *alphabet) *dfa {
+func newDFA(prog *program, alphabet *alphabet, base int) *dfa {
 	const likelyStates = 24
 	d := &dfa{
-		prog: prog, alphabet: alphabet, visited: make([]uint64, len(prog.Inst)),
+		prog: prog, alphabet: alphabet, mostMemory: base + memoryPerInst*len(prog.Inst), visited: make([]uint64, len(prog.Inst)),
 		table:  make([]uint32, 0, likelyStates*len(alphabet.examples)),
 		states: make([]string, 0, likelyStates), rows: make(map[string]uint32, likelyStates),
 		stack: make([]uint32, 0, 16), next: make([]byte, 0, 64),
@@ -76,6 +77,14 @@ func (d *dfa) forget() {
 	d.states = append(d.states[:0], "")
 	clear(d.rows)
 	d.starts, d.memory = [contextCount]uint32{}, 0
+}
+
+// peakMemory is what it keeps, since forgetting frees none of its table or its map.
+func (d *dfa) peakMemory() int {
+	if d.wasFull {
+		return d.mostMemory
+	}
+	return d.memory
 }
 
 // seemsFinite reports whether it holds all its states, and has about as many as a long alternation would.
@@ -120,7 +129,7 @@ func (d *dfa) step(row, column uint32, work *meter) uint32 {
 
 func (d *dfa) compute(row, column uint32, work *meter) uint32 {
 	state := d.states[int(row)/len(d.alphabet.examples)]
-	if d.memory > baseMemory+memoryPerInst*len(d.prog.Inst) {
+	if d.memory > d.mostMemory {
 		d.forget()
 		d.wasFull = true
 		row = d.intern([]byte(state))

@@ -27,6 +27,10 @@ type Matcher struct {
 	// literal means that there is one needle, and its finds are the matches.
 	literal bool
 
+	// group is nil unless the matcher is kept between requests. baseMemory is that of each of its DFAs.
+	group      *Group
+	baseMemory int
+
 	*programs
 	forward, backward idleDFAs
 }
@@ -45,14 +49,14 @@ type idleDFAs [maxIdle]atomic.Pointer[dfa]
 // Compile prepares a pattern. It is cheap, as the DFAs are built while they are used.
 func Compile(p *query.Pattern) *Matcher {
 	if needle := literalNeedle(p.Regexp); needle != nil {
-		return &Matcher{pattern: p, needles: needle, literal: true, programs: new(programs)}
+		return &Matcher{pattern: p, needles: needle, literal: true, baseMemory: baseMemory, programs: new(programs)}
 	}
-	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p)), programs: new(programs)}
+	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p)), baseMemory: baseMemory, programs: new(programs)}
 }
 
 // Anew returns a Matcher for the same pattern that has built no DFA. So its steps depend only on the texts that it is given.
 func (m *Matcher) Anew() *Matcher {
-	return &Matcher{pattern: m.pattern, needles: m.needles, literal: m.literal, programs: m.programs}
+	return &Matcher{pattern: m.pattern, needles: m.needles, literal: m.literal, baseMemory: m.baseMemory, programs: m.programs}
 }
 
 // OneOffSteps returns the steps so far that further text may not repeat: those that built a DFA whose states will come to an end.
@@ -118,22 +122,22 @@ func (m *Matcher) takeForward() *dfa {
 		m.forwardProg = compileProgram(m.pattern.Regexp, false)
 		m.alphabet = newAlphabet(m.forwardProg.Prog, m.pattern.Multiline)
 	})
-	return m.forward.take(m.forwardProg, m.alphabet)
+	return m.forward.take(m.forwardProg, m.alphabet, m.baseMemory)
 }
 
 // takeBackward must follow takeForward, whose alphabet it shares.
 func (m *Matcher) takeBackward() *dfa {
 	m.backwardOnce.Do(func() { m.backwardProg = compileProgram(m.pattern.Regexp, true) })
-	return m.backward.take(m.backwardProg, m.alphabet)
+	return m.backward.take(m.backwardProg, m.alphabet, m.baseMemory)
 }
 
-func (idle *idleDFAs) take(prog *program, alphabet *alphabet) *dfa {
+func (idle *idleDFAs) take(prog *program, alphabet *alphabet, base int) *dfa {
 	for i := range idle {
 		if d := idle[i].Load(); d != nil && idle[i].CompareAndSwap(d, nil) {
 			return d
 		}
 	}
-	return newDFA(prog, alphabet)
+	return newDFA(prog, alphabet, base)
 }
 
 func (idle *idleDFAs) giveBack(d *dfa) {

@@ -208,3 +208,24 @@ func TestADFAThatKeepsBuildingStatesCountsEach(t *testing.T) {
 	_, rest, _ := compile(t, `/a[ab]{18}[^ab]/`)[0].MatchYield(text, func() error { total += StepsPerYield; return nil })
 	require.Greater(t, (total+rest)/len(text), 10*visitWork+transitionWork)
 }
+
+func TestTheDFAsOfOneQueryShareTheirMemory(t *testing.T) {
+	const patterns = 200
+	c, text := searchtest.NewCase(t, `a[ab]{17}c`, true), randomLetters(1, "ab", 10_000)
+	text = append(text, "abbbbbbbbbbbbbbbbbc"...)
+	large, held := 0, 0
+	group := NewGroup(patterns, func() { large++ })
+	for range patterns {
+		m := group.Compile(c.Pattern)
+		require.Equal(t, c.Matches(text), findAll(m, text))
+		require.Equal(t, m.takeForward().mostMemory, m.Anew().takeForward().mostMemory)
+		held += m.takeForward().mostMemory
+	}
+	require.Less(t, held, 2*groupMemory)
+	require.Zero(t, large)
+
+	for range patterns {
+		findAll(group.Compile(c.Pattern), text) // It is as if a second core ran the query.
+	}
+	require.Equal(t, 1, large)
+}

@@ -54,6 +54,8 @@ func (s *scan) begin(m *Matcher, text []byte, work *meter) {
 
 // release gives back the DFAs, and lets go of the text.
 func (s *scan) release() {
+	s.m.group.count(s.forward)
+	s.m.group.count(s.backward)
 	s.m.forward.giveBack(s.forward)
 	s.m.backward.giveBack(s.backward)
 	*s = scan{}
