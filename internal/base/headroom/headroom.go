@@ -39,9 +39,33 @@ func pace(last reading) {
 	metrics.Read(heap)
 	now := reading{time.Now(), heap[1].Value.Uint64()}
 	perSecond := float64(now.allocated-last.allocated) / max(now.at.Sub(last.at), time.Millisecond).Seconds()
-	debug.SetGCPercent(percent(heap[0].Value.Uint64(), uint64(perSecond)))
+	setPace(heap[0].Value.Uint64(), uint64(perSecond))
 	// This object is garbage at once, so its cleanup follows the next collection.
 	runtime.AddCleanup(new(*byte), pace, now)
+}
+
+// operatorsLimit is GOMEMLIMIT.
+var operatorsLimit = debug.SetMemoryLimit(-1)
+
+// setPace also sets a limit, at twice the room. If the next call comes a collection late, a percentage that suits a small
+// heap would otherwise multiply one that a burst has made large. And the holes that huge buffers leave go back to the system.
+func setPace(live, perSecond uint64) {
+	debug.SetGCPercent(percent(live, perSecond))
+	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+2*max(maxBytes, live*minPercent/100))))
+}
+
+// besidesHeap returns the memory that counts toward the runtime's limit, and has no room for objects.
+func besidesHeap() uint64 {
+	classes := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(classes)
+	rest := classes[0].Value.Uint64()
+	for _, class := range classes[1:] {
+		rest -= class.Value.Uint64()
+	}
+	return rest
 }
 
 func percent(live, perSecond uint64) int {

@@ -9,6 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestAPaceThatIsOutOfDateDoesNotMultiplyABurst(t *testing.T) {
+	setPace(runtimeFloor, maxBytes)
+	burst := make([]byte, maxBytes)
+	runtime.GC()
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(goal)
+	runtime.KeepAlive(burst)
+	require.Less(t, goal[0].Value.Uint64(), uint64(5*maxBytes))
+}
+
 func TestPaceFollowsTheLiveHeap(t *testing.T) {
 	reaches := func(low, high uint64) {
 		require.Eventually(t, func() bool {
