@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/spur-search/spur/internal/base/hedge"
@@ -21,6 +22,8 @@ const (
 	// holderHedgeDelay is how long the gateway that wrote a bundle gets before the store is asked as well. Much
 	// less, and every feeder turns to the store just when a busy gateway is writing to it most.
 	holderHedgeDelay = time.Second
+	// A bundle of over largeBundle holds a huge file. Each process may want another of those, so their reads share largeReads bytes.
+	largeBundle, largeReads = 32 << 20, 128 << 20
 	// entryOverhead is about what a cached slice costs besides its bytes, and spanOverhead what a map of them does.
 	entryOverhead, spanOverhead = 64, 400
 )
@@ -31,10 +34,11 @@ type slicesByShard = map[uint32][]byte
 type sliceCache struct {
 	cache  *lru.Cache[string, slicesByShard]
 	flight singleflight.Group
+	large  *semaphore.Weighted
 }
 
 func newSliceCache() *sliceCache {
-	return &sliceCache{cache: lru.New[string, slicesByShard](cachedSlices)}
+	return &sliceCache{cache: lru.New[string, slicesByShard](cachedSlices), large: semaphore.NewWeighted(largeReads)}
 }
 
 // ReadSlice implements wire.FeederServer.
@@ -54,6 +58,13 @@ func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.S
 func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesByShard, error) {
 	first, last := f.demand.span(shard)
 	return f.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesByShard, error) {
+		if ref.Size > largeBundle {
+			bytes := int64(min(ref.Size, largeReads))
+			if err := f.slices.large.Acquire(ctx, bytes); err != nil {
+				return nil, err
+			}
+			defer f.slices.large.Release(bytes)
+		}
 		return f.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
 	})
 }

@@ -2,6 +2,7 @@ package feeder
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -112,4 +113,28 @@ func TestAFeederReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
 	require.Equal(t, []uint32{255, 255}, span(255))
 	done()
 	require.Equal(t, []uint32{76, 77}, span(76))
+}
+
+// stuckStore answers no read.
+type stuckStore struct{ countingStore }
+
+func (s *stuckStore) Get(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	s.gets.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestHugeBundlesAreReadOneAtATimeAndHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &stuckStore{}
+		f := New(Config{Store: store})
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for object, size := range map[string]uint64{"a": blob.MaxSize, "b": blob.MaxSize, "c": blob.MaxSize, "usual": 1 << 20} {
+			ref := &wire.BundleRef{Object: object, Size: size, HeaderLength: 100}
+			reads.Go(func() { _, _ = f.ReadSlice(t.Context(), &wire.SliceRequest{Bundle: ref}) })
+		}
+		synctest.Wait()
+		require.EqualValues(t, 2, store.gets.Load())
+	})
 }

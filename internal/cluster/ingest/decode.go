@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
 )
 
 // strict refuses unknown fields. The parser also refuses invalid UTF-8 and lone
@@ -48,9 +49,12 @@ func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 var escapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 
 // unquote decodes the JSON string that src begins inside of. end is the index of its closing quote, or -1 if it is invalid.
+// Of a text that is too large for a file, it returns only enough to show that.
 func unquote(src []byte) (out []byte, end int) {
-	out = make([]byte, len(src)) // No escape is shorter than what it stands for, so n <= i.
+	const tooLarge, longestStep = blob.MaxSize + 1, 8 + utf8.UTFMax
+	out = make([]byte, min(len(src), tooLarge+longestStep)) // No escape is shorter than what it stands for, so n <= i.
 	for i, n := 0, 0; i < len(src); {
+		n = min(n, tooLarge)
 		if i+8 <= len(src) {
 			word := binary.LittleEndian.Uint64(src[i:])
 			binary.LittleEndian.PutUint64(out[n:], word)

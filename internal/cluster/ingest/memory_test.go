@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 )
@@ -299,4 +300,35 @@ func TestOneTokenCannotTakeEveryPlace(t *testing.T) {
 		require.Equal(t, api.CodeRateLimited, outcome(err))
 		c.must(full("c1"), inline("a", "1"))
 	})
+}
+
+func TestALineThatOutgrowsItsBudgetIsStoredBeforeTheNextIsParsed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a gigabyte")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.putTime, c.putError = time.Second, errors.New("the store is full")
+		pushed := make(chan string)
+		go func() { pushed <- c.push(full("c1"), inline("f", strings.Repeat("x", longLineBudget/3))) }()
+		time.Sleep(c.putTime / 2)
+		require.False(t, c.longLines.TryAcquire(1))
+		require.Equal(t, api.CodeUnavailable, <-pushed)
+		require.True(t, c.longLines.TryAcquire(longLineBudget))
+	})
+}
+
+func TestAStringIsDecodedOnlyAsFarAsAFileCanGo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a gigabyte")
+	}
+	src := slices.Concat(bytes.Repeat([]byte("a"), blob.MaxSize), bytes.Repeat([]byte(`bcdefgh\ud83d\ude00`), 1<<20), []byte(`"`))
+	out, end := unquote(src)
+	require.Equal(t, len(src)-1, end)
+	require.Greater(t, len(out), blob.MaxSize)
+	require.Less(t, cap(out), blob.MaxSize+1<<10)
+
+	src[blob.MaxSize] = '"'
+	out, _ = unquote(src)
+	require.True(t, bytes.Equal(src[:blob.MaxSize], out), "the largest file is whole")
 }

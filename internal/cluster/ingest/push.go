@@ -252,7 +252,7 @@ func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err 
 }
 
 // takeLong takes a chunk that ends in a long line, after the earlier ones. It
-// holds the line's memory until the content is on its way to the store.
+// holds the line's memory until the content is on its way to the store, or is stored if the line has outgrown the budget.
 func (p *push) takeLong(ctx context.Context, c *chunk, takeEarlier func() error) error {
 	weight := int64(min(c.long.memory(), longLineBudget))
 	err := takeEarlier()
@@ -264,7 +264,10 @@ func (p *push) takeLong(ctx context.Context, c *chunk, takeEarlier func() error)
 		return err
 	}
 	defer p.in.longLines.Release(weight)
-	return p.take(ctx, p.startParsing(ctx, c))
+	if err := p.take(ctx, p.startParsing(ctx, c)); err != nil || weight < longLineBudget {
+		return err
+	}
+	return p.out.uploads.Wait()
 }
 
 func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
