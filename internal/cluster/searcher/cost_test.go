@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,7 +21,7 @@ import (
 	"github.com/spur-search/spur/test/knownbug"
 )
 
-// barren is a world whose scans find nothing, and whose trials expect each shard to take so long.
+// barren is a world whose scans find nothing, and whose trials expect each shard to take so long. A short trial expects a sixth.
 type barren struct {
 	*world
 	eachShard time.Duration
@@ -36,6 +37,9 @@ func (b *barren) Search(_ context.Context, req *wire.SearchRequest) *fanout.Foun
 			b.asked[shard] = true
 		}
 		resp.Work.RemainingUs = uint64(b.eachShard.Microseconds()) * uint64(len(req.Shards))
+		if microseconds(req.BudgetUs) == cost.Allowance {
+			resp.Work.RemainingUs /= 6
+		}
 	}
 	return resp
 }
@@ -135,6 +139,32 @@ func TestACountOfCostlyFilesTriesNoExactCountInVain(t *testing.T) {
 		require.InEpsilon(t, 10_000*int(shards), counted.Files, 0.1)
 		require.Less(t, w.spent, cost.Limit(8, int(shards), 5*time.Second), "on %d shards", shards)
 	}
+}
+
+// pausedBesideCostly is costlyFiles, and a last shard that answers nothing.
+type pausedBesideCostly struct {
+	*costlyFiles
+	paused uint32
+	waits  int
+}
+
+func (p *pausedBesideCostly) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+	if slices.Contains(req.Shards, p.paused) {
+		p.waits++
+		<-ctx.Done()
+		req.Shards = req.Shards[:len(req.Shards)-1]
+	}
+	return p.costlyFiles.Count(ctx, req)
+}
+
+func TestACountOfSeveralRoundsWaitsForAPausedShardOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &pausedBesideCostly{costlyFiles: &costlyFiles{world: newWorld(4, 0), perShard: 10_000}, paused: 3}
+		counted, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Count(t.Context(), nil, &api.CountRequest{Query: "needle", TimeoutMS: 1000})
+		require.NoError(t, err)
+		require.Equal(t, []any{1, 1, false}, []any{w.waits, counted.Shards.Missing, counted.Exact})
+		require.GreaterOrEqual(t, *counted.High, int64(30_000))
+	})
 }
 
 // tokens is a world whose every token is one user's.

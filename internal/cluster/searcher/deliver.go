@@ -18,8 +18,9 @@ import (
 const (
 	// pieceBytes is the most that one round trip brings of an answer or a text. A usual page is one piece.
 	pieceBytes = 512 << 10
-	// pageMemory holds two pieces: the one that is being written, and the files that wait behind it.
-	pageMemory = 2 * pieceBytes
+	// pageMemory holds two pieces, the one that is being written and the files that wait behind it, and the output's buffer.
+	// Each may run over by a line with its context. A page needs all of it once it has over largePage.
+	pageMemory, largePage = 4 * pieceBytes, pieceBytes / 2
 	// pieceWork is about what a piece takes, at both ends.
 	pieceWork = pieceBytes * cost.AnswerByte
 	// pieceTimeout is the time for each piece once the answer has begun: the longest timeout, once for the queue and once for the shard.
@@ -64,6 +65,8 @@ type delivery struct {
 	// repoBytes is what commits and webURLs will take, at the least.
 	repoBytes int
 	lines     []api.Line // scratch space
+	// memory is what the page has reserved.
+	memory int64
 }
 
 // size is the bytes of the page so far, with those that its end must have about the repositories.
@@ -90,12 +93,17 @@ func (p *page) deliver() error {
 		if err != nil {
 			return err
 		}
+		if p.out.Size() == 0 && p.lackingMemory() > 0 {
+			if err := p.reserveWithMemory(admit.Need{Work: cost.Request}); err != nil {
+				return err
+			}
+		}
 		p.settle() // A client that reads slowly must not hold a place.
-		for _, file := range files {
+		for i, file := range files {
 			if p.size() >= p.out.Capacity() {
 				break
 			}
-			p.hits[p.given].File = nil
+			p.hits[p.given].File, files[i] = nil, nil
 			p.given++
 			if err := p.writeResult(file, names); err != nil {
 				return err
@@ -103,6 +111,24 @@ func (p *page) deliver() error {
 		}
 	}
 	return p.ctx.Err()
+}
+
+// lackingMemory returns what a page that has proved large needs, beyond what its request made likely.
+func (p *page) lackingMemory() int64 {
+	if p.out.Size()+p.heldBytes() <= largePage {
+		return 0
+	}
+	return pageMemory - p.memory
+}
+
+// reserveWithMemory waits for the next step, and for any memory that is lacking.
+func (p *page) reserveWithMemory(need admit.Need) error {
+	need.Memory = p.lackingMemory()
+	if err := p.reserve(need); err != nil {
+		return err
+	}
+	p.memory += need.Memory
+	return nil
 }
 
 // mustFetch reports whether a fetch comes before the next result is written. The first
@@ -243,7 +269,7 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 		return false, nil
 	}
 	p.renew(left)
-	admitted := p.reserve(admit.Need{Work: pieceWork, Background: true}) == nil
+	admitted := p.reserveWithMemory(admit.Need{Work: pieceWork, Background: true}) == nil
 	return admitted, p.ctx.Err()
 }
 

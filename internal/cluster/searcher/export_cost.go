@@ -14,8 +14,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// An export is refused only if a short trial and then a long one both say so. The short one is mostly spent on starting.
-var exportTrials = []time.Duration{cost.Allowance, 500 * time.Millisecond}
+// An export is refused only if a short trial and then a long one both say so. The short one is mostly spent
+// on starting, and can be several times off either way. So it admits only an export that it puts far within the limit.
+var exportTrials = []struct{ work, admits time.Duration }{{cost.Allowance, limits.ExportAge / 8}, {500 * time.Millisecond, limits.ExportAge}}
 
 // writtenByteWork is for encoding a byte of an export as JSON, and sending it.
 const writtenByteWork = 4 * cost.TextByte
@@ -71,9 +72,9 @@ func (e *export) checkAffordable(ctx context.Context) error {
 	var takes, least time.Duration
 	for _, trial := range exportTrials {
 		sample := e.sample()
-		resp, _, err := e.search(ctx, trial, &wire.SearchRequest{
+		resp, _, err := e.search(ctx, trial.work, &wire.SearchRequest{
 			Shards: sample, Unranked: true, Limit: trialHits,
-			BudgetUs: uint64(trial.Microseconds()), BudgetMs: uint32(exportRound.Milliseconds()),
+			BudgetUs: uint64(trial.work.Microseconds()), BudgetMs: uint32(exportRound.Milliseconds()),
 		})
 		if err != nil {
 			return err
@@ -85,7 +86,7 @@ func (e *export) checkAffordable(ctx context.Context) error {
 		sharePerSecond := cost.Limit(e.Queue.Cores(), len(e.shards), time.Second)
 		takes = time.Duration(float64(progress.ToEnd()) / sharePerSecond.Seconds())
 		least = time.Duration(float64(progress.LeastToEnd()) / sharePerSecond.Seconds())
-		if takes <= limits.ExportAge {
+		if takes <= trial.admits {
 			return nil
 		}
 	}

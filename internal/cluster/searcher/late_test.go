@@ -153,3 +153,24 @@ func TestOnlyALargePageOutlastsItsTimeout(t *testing.T) {
 		require.Equal(t, []any{limit, []string{api.ReasonLimit}}, []any{len(large.results), page.PartialReasons})
 	})
 }
+
+// watchedList notes the most memory that was reserved while it was written to.
+type watchedList struct {
+	heavyList
+	queue *admit.Queue
+	most  int64
+}
+
+func (w *watchedList) Flush() error {
+	w.most = max(w.most, w.queue.State().Memory)
+	return nil
+}
+
+func TestAPageThatProvesLargeReservesWhatItHolds(t *testing.T) {
+	onProcesses(t, []process{{}}, func(t *testing.T, s *Searcher, _ *world) {
+		out := &watchedList{heavyList: heavyList{each: pieceBytes / 8}, queue: s.Queue}
+		_, err := s.Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: 50, Context: 100, TimeoutMS: 1000}, out)
+		require.NoError(t, err)
+		require.EqualValues(t, pageMemory, out.most)
+	})
+}

@@ -55,7 +55,9 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
-	p.job, err = s.enterAt(p.driver, req.Snapshot, begin, needOfPage(req))
+	need := needOfPage(req)
+	p.memory = need.Memory
+	p.job, err = s.enterAt(p.driver, req.Snapshot, begin, need)
 	if p.ticket != nil {
 		defer s.observe(p, who)
 	}

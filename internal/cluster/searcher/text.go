@@ -36,7 +36,7 @@ type Text struct {
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
 	d := s.newDriver(ctx, textTimeout)
 	defer d.leave()
-	if err := d.enter(who, admit.Need{Work: cost.Request, Memory: pageMemory}); err != nil {
+	if err := d.enter(who, admit.Need{Work: cost.Request, Memory: 2 * pieceBytes}); err != nil {
 		return err
 	}
 
