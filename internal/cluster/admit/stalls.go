@@ -33,7 +33,10 @@ func WithClient(ctx context.Context, c *Client) context.Context {
 }
 
 // Await says that the request waits for its client, until Resume.
-func (c *Client) Await() { c.awaitedSince.Store(new(time.Now())) }
+func (c *Client) Await() { c.AwaitAgain(0) }
+
+// AwaitAgain is Await, for something that the request has already waited so long for.
+func (c *Client) AwaitAgain(waited time.Duration) { c.awaitedSince.Store(new(time.Now().Add(-waited))) }
 
 // Resume ends Await.
 func (c *Client) Resume() { c.awaitedSince.Store(nil) }

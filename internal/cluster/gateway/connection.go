@@ -36,13 +36,27 @@ func (c *call) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// awaited is a call's body, each read of which counts as a wait for the client.
-type awaited struct{ *call }
+// awaitedBytes of a streamed body count as one wait for the client, so that a trickle keeps its memory no better than silence does.
+const awaitedBytes = 128 << 10
 
-func (a awaited) Read(p []byte) (int, error) {
-	a.client.Await()
-	defer a.client.Resume()
-	return a.call.Read(p)
+// awaited is a call's body. It has got so many of the next awaitedBytes, and has waited so long for them.
+type awaited struct {
+	call   *call
+	got    int
+	waited time.Duration
+}
+
+func (a *awaited) Read(p []byte) (int, error) {
+	began := time.Now()
+	a.call.client.AwaitAgain(a.waited)
+	defer a.call.client.Resume()
+	n, err := a.call.Read(p)
+	a.got += n
+	a.waited += time.Since(began)
+	if a.got >= awaitedBytes {
+		a.got, a.waited = 0, 0
+	}
+	return n, err
 }
 
 func (c *call) Header() http.Header { return c.w.Header() }

@@ -31,6 +31,8 @@ const (
 	brief
 	// listing is a page of the catalog's rows.
 	listing
+	// wholeTeam is brief, but reads all of a team's members.
+	wholeTeam
 	// inSteps routes take a turn of their own for each round trip to the shards.
 	inSteps
 	// streamed routes read their own body, under package ingest's budgets.
@@ -51,6 +53,8 @@ const (
 
 	listingWork, listingMemory   = 5 * time.Millisecond, 1 << 20
 	toolCallWork, toolCallMemory = 2 * time.Millisecond, 4 << 20
+	// teamMemory holds the most members with the longest names. Nothing tells a team's size before it is read.
+	teamMemory = 64 << 20
 	// toolPageBytes ends a page for a tool call, which holds all of it, decoded, to show 60 kB.
 	toolPageBytes = 512 << 10
 
@@ -85,6 +89,11 @@ func (s *Server) admit(c *call, route route) error {
 	}
 	switch route.load {
 	case brief:
+		return s.takeBriefTurn(c, route)
+	case wholeTeam:
+		if err := c.takeRoom(teamMemory); err != nil {
+			return err
+		}
 		return s.takeBriefTurn(c, route)
 	case listing:
 		return s.takeRoomAndTurn(c, listingMemory, listingWork)
@@ -211,7 +220,7 @@ func (c *call) takeRoom(memory int64) error {
 	defer cancel()
 	account := c.account
 	if c.account.Writes() && memory > 2*limits.CommandBytes*bodyGrowth {
-		account += " (large)" // A removal of readers must not wait in line behind whole teams.
+		account += admit.Caller(" " + c.r.Method + " (large)") // A removal of readers must not wait in line behind whole teams.
 	}
 	ticket, err := c.room.Enter(ctx, account, admit.Need{Memory: min(memory, roomBytes/4)})
 	if err != nil {

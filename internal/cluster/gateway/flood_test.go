@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -162,5 +163,32 @@ func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 		require.LessOrEqual(t, <-given, 600*time.Millisecond)
 		c.refused(api.CodeUnavailable, "new", "POST "+route, `{"query": "word", "timeout_ms": 600}`)
 		require.LessOrEqual(t, <-given, 600*time.Millisecond)
+	}
+}
+
+// slowTeams keeps every read of a team.
+type slowTeams struct{ *stuckCatalog }
+
+func (s slowTeams) GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
+	s.hold()
+	return nil, context.Canceled
+}
+
+func TestFewRequestsHoldAWholeTeamAtOnce(t *testing.T) {
+	const requests = 10
+	var names []string
+	for i := range state.MembersAtOnce + 1 {
+		names = append(names, fmt.Sprintf(`"u%d"`, i))
+	}
+	longChange := `{"remove": [` + strings.Join(names, ",") + "]}"
+	for line, body := range map[string]string{"GET /api/v1/teams/t": "", "PATCH /api/v1/teams/t": longChange} {
+		catalog := &stuckCatalog{end: t.Context().Done()}
+		c := start(t, func(cfg *Config) { catalog.Catalog = cfg.Catalog; cfg.Catalog = slowTeams{catalog} })
+		for range requests {
+			c.begin(root, line, len(body), body)
+		}
+		c.eventually(func() bool { return int(catalog.stuck.Load())+c.server.writersRoom.State().Waiting == requests })
+		require.LessOrEqual(t, int(catalog.stuck.Load()), 2, line)
+		c.ok(root, "PATCH teams/t", `{"remove": ["u1"]}`)
 	}
 }

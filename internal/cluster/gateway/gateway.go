@@ -155,7 +155,7 @@ var routes = []route{
 	{"DELETE /api/v1/repos/{name...}", adminToken, brief, (*Server).deleteRepo},
 	{"GET /api/v1/former-names", pushers, listing, (*Server).listFormerNames},
 	{"GET /api/v1/teams", adminReader, listing, (*Server).listTeams},
-	{"GET /api/v1/teams/{name...}", adminReader, brief, (*Server).getTeam},
+	{"GET /api/v1/teams/{name...}", adminReader, wholeTeam, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, brief, (*Server).putTeam},
 	{"PATCH /api/v1/teams/{name...}", adminToken, brief, (*Server).patchTeam},
 	{"GET /api/v1/tokens", adminReader, listing, (*Server).listTokens},

@@ -13,7 +13,7 @@ func (s *Server) push(c *call) error {
 		return p.err
 	}
 	sender := ingest.Sender{Owners: c.pushOwners, TokenHash: c.caller.TokenHash, Confirm: func() error { return s.confirmAdmin(c) }}
-	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, awaited{c}, c.r.Header.Get("Content-Encoding"), wait)
+	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
 	}
