@@ -64,6 +64,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |
+| [floods-and-worst-inputs](floods-and-worst-inputs.md) | How floods, slow clients and the worst inputs are tried on real processes, and what they showed |
 | [one-door](one-door.md) | How every route is admitted, and how a slow client gives up its memory |
 | [processes](processes.md) | How processes trust each other, and are supervised |
 | **Pushes** | |
