@@ -586,9 +586,11 @@ type RepoName struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Commit string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// If not zero: all of this holds from that epoch through the answer's head.
-	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	Word          uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
-	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
+	Since  uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Word   uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
+	WebUrl string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
+	// Its name at the content epoch, if that was another.
+	FormerName    string `protobuf:"bytes,31,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +663,13 @@ func (x *RepoName) GetWord() uint32 {
 func (x *RepoName) GetWebUrl() string {
 	if x != nil {
 		return x.WebUrl
+	}
+	return ""
+}
+
+func (x *RepoName) GetFormerName() string {
+	if x != nil {
+		return x.FormerName
 	}
 	return ""
 }
@@ -3798,14 +3807,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\x89\x01\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xaa\x01\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04word\x18\x05 \x01(\aR\x04word\x12\x17\n" +
-	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\xba\x01\n" +
+	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\x12\x1f\n" +
+	"\vformer_name\x18\x1f \x01(\tR\n" +
+	"formerName\"\xba\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x1f\n" +

@@ -21,6 +21,7 @@ func TestCounts(t *testing.T) {
 		"a count equals the export's, in all and by group": countsEqualExports,
 		"groups are bounded, and say so":                   groupsAreBounded,
 		"a count says what it couldn't search":             countsReportGaps,
+		"a count by owner goes by its snapshot":            ownersAreThoseOfTheSnapshot,
 	})
 }
 
@@ -57,6 +58,20 @@ func copies(n int, folder, content string) files {
 		all[fmt.Sprintf("%s/%d/copy.py", folder, i)] = content
 	}
 	return all
+}
+
+func ownersAreThoseOfTheSnapshot(w *world) {
+	for _, repo := range []string{"moved", "stays", "stays-too"} {
+		w.push(repo, files{"f": w.expand("@word in " + repo)})
+	}
+	request := api.CountRequest{Query: "@word", By: api.ByOrg}
+	snapshot := w.count(request).Snapshot
+	buyer := unique("buyer")
+	w.patch("moved", contract.Patch{"name": buyer + "/moved"})
+	require.Equal(w, map[string]int64{w.owner: 2, buyer: 1}, groupsOf(w.count(request)))
+
+	request.Snapshot = snapshot
+	require.Equal(w, map[string]int64{w.owner: 3}, groupsOf(w.count(request)))
 }
 
 func countsEqualExports(w *world) {

@@ -102,7 +102,8 @@ func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, err
 		name := repo.Name
 		switch c.by {
 		case wire.CountRequest_OWNER:
-			name, _, _ = strings.Cut(name, "/")
+			// Shards know the owners of the snapshot, and this one repository may have left since.
+			name, _, _ = strings.Cut(cmp.Or(repo.FormerName, name), "/")
 		case wire.CountRequest_LANGUAGE:
 			name = group.Language
 		}
