@@ -130,14 +130,29 @@ func (l laggingCatalog) AwaitPush(context.Context, *wire.AwaitPushRequest) (*wir
 	return nil, context.Canceled
 }
 
-func TestAGrantThatWaitsForAPushHoldsNoPlace(t *testing.T) {
-	catalog := &stuckCatalog{end: t.Context().Done()}
-	c := start(t, func(cfg *Config) { catalog.Catalog = cfg.Catalog; cfg.Catalog = laggingCatalog{catalog} })
-	const grant = `{"public": true}`
-	for i := range floodSize {
-		c.begin(root, fmt.Sprint("PUT /api/v1/repos/o/r", i), len(grant), grant)
+// silentLeader answers no write.
+type silentLeader struct{ *stuckCatalog }
+
+func (s silentLeader) Submit(context.Context, *wire.Command) (*wire.Result, error) {
+	s.hold()
+	return nil, context.Canceled
+}
+
+func TestAGrantThatWaitsHoldsNoPlace(t *testing.T) {
+	for name, waiting := range map[string]func(*stuckCatalog) Catalog{
+		"for a push":     func(s *stuckCatalog) Catalog { return laggingCatalog{s} },
+		"for the leader": func(s *stuckCatalog) Catalog { return silentLeader{s} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			catalog := &stuckCatalog{end: t.Context().Done()}
+			c := start(t, func(cfg *Config) { catalog.Catalog = cfg.Catalog; cfg.Catalog = waiting(catalog) })
+			const grant = `{"public": true}`
+			for i := range floodSize {
+				c.begin(root, fmt.Sprint("PUT /api/v1/repos/o/r", i), len(grant), grant)
+			}
+			c.eventually(func() bool { return catalog.stuck.Load() == floodSize })
+		})
 	}
-	c.eventually(func() bool { return catalog.stuck.Load() == floodSize })
 }
 
 // silentCatalog answers no check of a token, and says how long each was given.

@@ -14,6 +14,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// A write that has taken slowWrite is waiting, for shards or for a leader. It then gives up its place, or a removal would wait behind grants.
+const slowWrite = 100 * time.Millisecond
+
 // write sends one command to the catalog, and returns once it holds for every later request.
 func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 	return s.writeAfter(c, command, context.Context.Err)
@@ -26,6 +29,9 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
+	if c.account.Writes() {
+		defer time.AfterFunc(slowWrite, c.endTurn).Stop()
+	}
 	command.ByToken = c.caller.GetTokenHash()
 	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.confirmAdmin(c)) })
 	if err != nil {
@@ -41,7 +47,7 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 // awaitVisible outlasts the leader's wait for shards that rewrite a large repository.
 func (s *Server) awaitVisible(c *call, epoch uint64) error {
 	const patience, pause = 45 * time.Second, 250 * time.Millisecond
-	c.endTurn() // A removal must not wait for its place behind grants.
+	c.endTurn()
 	ctx, cancel := context.WithTimeout(c.r.Context(), patience)
 	defer cancel()
 	for wait.Sleep(ctx, pause) {
@@ -91,7 +97,7 @@ func (s *Server) changeAfter(c *call, command *wire.Command, prepare func(contex
 // newReadersStillWait gives the pushes that a change's new readers wait for some time to become searchable.
 // The change has landed, so nothing that goes wrong here may turn the answer into an error.
 func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
-	c.endTurn() // A removal must not wait for its place behind grants.
+	c.endTurn()
 	pushes := result.Awaited
 	if result.PushNumber != 0 {
 		pushes = append(pushes, &wire.AwaitedPush{Repo: result.Repo, PushNumber: result.PushNumber})
