@@ -5,7 +5,7 @@ So anyone could run an export that would have been refused, or keep one going pa
 
 **Cause.** The cursor carried a decision of the gateway's, with nothing to show that a gateway had made it.
 
-**Fix.** The query, the epoch and the time of the beginning are signed with the cluster secret. Checking the cost again at each request would have needed no secret, but could refuse an honest export halfway.
+**Fix.** The query, the epoch and the time of the beginning are signed with the cluster secret. At first only the query's 64-bit checksum was, which a tester who read the code saw could be matched. Checking the cost again at each request would have needed no secret, but could refuse an honest export halfway.
 
 **Test.** `TestOnlyAnExportThatWasAdmittedCanBeResumed`.
 

@@ -131,6 +131,7 @@ func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 
 // admission is the part of an export's cursor that is signed. A request that resumes skips the check of the query's cost,
 // and its age is taken from the cursor. Whoever changes the rest harms only their own export.
-func admission(cursor *wire.ExportCursor) string {
-	return fmt.Sprintf("export of query %x at epoch %d, begun at %d", cursor.Search.QueryHash, cursor.Search.Epoch, cursor.Began)
+// It has the whole query, since anyone can make two with the same QueryHash.
+func admission(query string, cursor *wire.ExportCursor) string {
+	return fmt.Sprintf("export of query %q at epoch %d, begun at %d", query, cursor.Search.Epoch, cursor.Began)
 }

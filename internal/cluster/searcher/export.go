@@ -87,7 +87,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err := j.resume(state.Search); err != nil {
 		return nil, err
 	}
-	if req.Cursor != "" && !s.Signer.Signed(admission(state), state.Signature) {
+	if req.Cursor != "" && !s.Signer.Signed(admission(req.Query, state), state.Signature) {
 		return nil, errCursor("was not made by this cluster")
 	}
 	j.gaps.oversized = int(state.Oversized)
@@ -152,7 +152,7 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	_ = e.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: e.begin.View.ContentEpoch, Linger: true}) // At worst, resuming gets 410.
 	done.Hint = "The export reached its deadline. Send the same query with this cursor, within 5 minutes, for the rest."
 	e.state.Search, e.state.Oversized = e.position(nil), uint32(e.gaps.oversized)
-	e.state.Signature = e.Signer.Sign(admission(e.state))
+	e.state.Signature = e.Signer.Sign(admission(e.begin.View.Query, e.state))
 	done.Cursor, err = formatCursor(e.state)
 	return done, err
 }

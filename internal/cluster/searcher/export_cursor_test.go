@@ -42,6 +42,8 @@ func TestOnlyAnExportThatWasAdmittedCanBeResumed(t *testing.T) {
 		require.NoError(t, err, "another gateway resumes it, also while the secret is rotated")
 
 		const broad = `/\w{9}\d{9}/`
+		colliding := &wire.ExportCursor{Search: &wire.Cursor{QueryHash: 1}}
+		require.NotEqual(t, admission(w.query, colliding), admission(broad, colliding))
 		for query, change := range map[string]func(*wire.ExportCursor){
 			broad:   func(c *wire.ExportCursor) { c.Search.QueryHash = xxhash.Sum64String(broad) },
 			w.query: func(c *wire.ExportCursor) { c.Began++ },
