@@ -6,6 +6,7 @@
 A line's text was decoded into a buffer of the line's size.
 
 **Fix.** A line that outgrows its budget keeps that until its file is stored. A feeder reads bundles of over 32 MiB under a budget of 128. The decoder's buffer ends just past the largest file.
+A shard process, which grew by 1.15 GB in that run, stages one such file at a time in place of two.
 
 **Test.** `TestALineThatOutgrowsItsBudgetIsStoredBeforeTheNextIsParsed`, `TestHugeBundlesAreReadOneAtATimeAndHoldUpNoOther`, `TestAStringIsDecodedOnlyAsFarAsAFileCanGo`, and `TestTheWorstPushes` with `-full`.
 

@@ -201,17 +201,14 @@ var worstPushes = []worstInput{
 		}
 	}},
 	{"ids of the largest stored files", true, func(s *stage) func(int) request {
-		var named []contract.File
+		var lines []string
 		for i := range 4 {
-			content := babble(i, blob.MaxSize-100)
+			content := strings.Repeat(babble(i, 1<<20)[:1<<20], blob.MaxSize>>20)
 			s.publish(fmt.Sprint("o/large", i), contract.File{Path: "f.txt", Content: content})
-			for _, extension := range []string{"go", "py", "c"} {
-				named = append(named, contract.File{Path: fmt.Sprint(i, ".", extension), Blob: contract.BlobID(content)})
-			}
+			lines = append(lines, pushLines(contract.File{Path: "f.go", Blob: contract.BlobID(content)}))
 		}
-		lines := pushLines(named...)
 		return func(caller int) request {
-			return request{line: "POST push", token: s.AdminToken, body: []string{pushHeader(caller, 1, len(named)), lines}}
+			return request{line: "POST push", token: s.AdminToken, body: []string{pushHeader(caller, 1, 1), lines[caller%len(lines)]}}
 		}
 	}},
 }

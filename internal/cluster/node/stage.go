@@ -20,9 +20,9 @@ const (
 	smallPush = 2 << 20
 	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
 	largeWorkers = 3
-	// largeBytes bounds the large pushes' slices that a process stages at once. It holds two of the largest
+	// largeBytes bounds the large pushes' slices that a process stages at once. It holds one of the largest
 	// files, and indexing takes several times as much.
-	largeBytes = 208 << 20
+	largeBytes = 144 << 20
 	// firstFetch is how long a feeder gets for a small slice before another is tried. It doubles each time.
 	firstFetch = 2 * time.Second
 	// deliveredBytes holds a few of the largest ticks.
