@@ -109,10 +109,13 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 	}
 	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
 	if wait {
-		ctx, cancel := context.WithTimeout(ctx, limits.PushWaitTime)
+		waiting, cancel := context.WithTimeout(ctx, limits.PushWaitTime)
 		defer cancel()
-		// The push is durable, so nothing that goes wrong here may turn the answer into an error.
-		_, err := in.cfg.Catalog.AwaitPush(ctx, landed)
+		_, err := in.cfg.Catalog.AwaitPush(waiting, landed)
+		// The push is durable, so this is no error, unless the gateway stops: an early false would say that data is lost.
+		if err != nil && ctx.Err() != nil {
+			return nil, api.Errorf(api.CodeUnavailable, "The push has landed. Send it again, to go on waiting.", "this gateway stopped before the push was searchable")
+		}
 		answer.Searchable = err == nil
 	}
 	return answer, nil

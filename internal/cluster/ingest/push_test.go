@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -259,5 +262,17 @@ func FuzzPush(f *testing.F) {
 			require.Contains(t, []string{api.CodeInvalidRequest, api.CodeBaseMismatch, api.CodeMissingBlobs, api.CodeTooLarge}, result)
 			require.Len(t, c.accepts, 1)
 		}
+	})
+}
+
+func TestAWaitThatTheGatewayEndsDoesNotPassForLostData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.shardsDown = true
+		ctx, stop := context.WithCancel(t.Context())
+		time.AfterFunc(5*time.Second, stop)
+		_, err := c.Push(ctx, Sender{}, body(full("c1"), inline("a", "1")), "", true)
+		require.Equal(t, api.CodeUnavailable, outcome(err))
+		require.Len(t, c.accepts, 1)
 	})
 }
