@@ -367,9 +367,8 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	if change.commit == noCommit {
 		header.Source = holding(header.Source, repo)
 	}
-	keepsPlace := ParseOrigin(repo.Source).Place == p.source.Origin.Place
-	if repo.Source != "" && (!header.TakeOver || keepsPlace) {
-		// Unlike take_over, this keeps the links, and fails if another source has had the repository since it was checked.
+	if repo.Source != "" && !header.TakeOver {
+		// Unlike take_over, this fails if another source has had the repository since it was checked.
 		if err := p.recordSource(ctx, repo, header.Source); err != nil {
 			return Result{}, err
 		}

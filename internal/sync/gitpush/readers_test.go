@@ -120,14 +120,14 @@ func TestNotingTheBranchDropsNoLinks(t *testing.T) {
 	const links = api.WebURL("https://host/o/r/{commit}/{path}")
 	for _, pushOnly := range []bool{false, true} {
 		s, work := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
-		bare := pushtest.Init(t, filepath.Join(t.TempDir(), "r.git"), "--bare")
+		bare := pushtest.Init(t, filepath.Join(t.TempDir(), "o/r.git"), "--bare")
 		// An earlier release pushed it.
 		_, err := s.Client.CreateRepo(t.Context(), "o/r", api.RepoSettings{Source: new(gitpush.LocalPlace(bare.Path)), WebURL: new(links)})
 		require.NoError(t, err)
 		s.PushOnly = pushOnly
 		work.Commit(files{"a": "1"})
 		work.Git("push", bare.Path, "main")
-		push(t, s, "o/r", bare.Path)
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, bare.Path))
 		require.Equal(t, links, s.Repo("o/r").WebURL)
 	}
 }
