@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
@@ -29,7 +30,10 @@ var strict = json.RejectUnknownMembers(true)
 // the line. In any doubtful case the library decides.
 func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 	const space = " \t\r\n"
-	_, rest, _ := bytes.Cut(text, []byte(`"content":`))
+	_, rest, usual := bytes.Cut(text, []byte(`"content":`))
+	if !usual && len(text) > longLine {
+		rest = afterContentName(text)
+	}
 	rest = bytes.TrimLeft(rest, space)
 	if len(rest) > 0 && rest[0] == '"' {
 		content, end := unquote(rest[1:])
@@ -44,6 +48,27 @@ func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 		content = []byte(*line.Content)
 	}
 	return line, content, err
+}
+
+// afterContentName returns what follows "content": in a line that spells it in another way, or nil. The library would take twice the memory.
+func afterContentName(text []byte) []byte {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text)) // It reads a Buffer in place.
+	if open, err := decoder.ReadToken(); err != nil || open.Kind() != jsontext.KindBeginObject {
+		return nil
+	}
+	for {
+		name, err := decoder.ReadToken()
+		if err != nil || name.Kind() != jsontext.KindString {
+			return nil
+		}
+		if name.String() == "content" {
+			_, rest, _ := bytes.Cut(text[decoder.InputOffset():], []byte(":"))
+			return rest
+		}
+		if decoder.SkipValue() != nil {
+			return nil
+		}
+	}
 }
 
 var escapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -49,4 +50,20 @@ func TestDecodeLineAgreesWithTheLibrary(t *testing.T) {
 func FuzzDecodeLine(f *testing.F) {
 	f.Add([]byte(`{"path": "a", "content": "line\n\t\"caf\u00e9\" \ud83d\ude00 é"}`))
 	f.Fuzz(func(t *testing.T, text []byte) { requireSameAsLibrary(t, text) })
+}
+
+func TestALongLineTakesOneCopyHoweverItSpellsContent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector's build allocates differently")
+	}
+	want := strings.Repeat("some words\n", longLine)
+	for _, name := range []string{`"content":`, `"content" : `, `"\u0063ontent":`} {
+		text := []byte(`{"path": "content", ` + name + strconv.Quote(want) + "}")
+		var content []byte
+		var err error
+		allocated := allocatedBy(func() { _, content, err = decodeLine(text) })
+		require.NoError(t, err)
+		require.True(t, want == string(content), name)
+		require.Less(t, allocated, len(text)*3/2, name)
+	}
 }
