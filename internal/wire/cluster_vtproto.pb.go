@@ -2823,18 +2823,6 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Rewriting {
-		i--
-		if m.Rewriting {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe0
-	}
 	if len(m.UnderWay) > 0 {
 		var pksize2 int
 		for _, num := range m.UnderWay {
@@ -4735,9 +4723,6 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.Rewriting {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12107,26 +12092,6 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnderWay", wireType)
 			}
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rewriting", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Rewriting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,3 @@ func (b *BeginResponse) Snapshot() Point {
 func (r *GetRepoResponse) Point() Point {
 	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash}
 }
-
-// Enforced returns the access epoch of searches, up to which every loss of access holds.
-func (m *Meta) Enforced() uint64 { return max(m.GetVisible(), m.GetAccessEpoch()) }

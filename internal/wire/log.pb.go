@@ -37,10 +37,8 @@ type Batch struct {
 	Cluster  *Cluster   `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The leader's decisions, applied after the commands. Zero means no change.
-	Publish []uint64 `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
-	Visible uint64   `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
-	// Set while visible waits for shards that rewrite a repository. See Meta.
-	AccessEpoch     uint64       `protobuf:"varint,160,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
+	Publish         []uint64     `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
+	Visible         uint64       `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
 	SnapshotHorizon uint64       `protobuf:"varint,8,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
 	ObjectHorizon   uint64       `protobuf:"varint,9,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
 	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -157,13 +155,6 @@ func (x *Batch) GetPublish() []uint64 {
 func (x *Batch) GetVisible() uint64 {
 	if x != nil {
 		return x.Visible
-	}
-	return 0
-}
-
-func (x *Batch) GetAccessEpoch() uint64 {
-	if x != nil {
-		return x.AccessEpoch
 	}
 	return 0
 }
@@ -1152,11 +1143,7 @@ type Result struct {
 	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository.
 	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
-	TokensEnded uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
-	// For SetTeam: it added nobody, and is no retry of one that did.
-	OnlyRemoves bool `protobuf:"varint,160,opt,name=only_removes,json=onlyRemoves,proto3" json:"only_removes,omitempty"`
-	// Never stored. Its removals hold, and the rest will once its epoch is visible, which waits for a rewrite.
-	Unseen        bool `protobuf:"varint,161,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,20 +1232,6 @@ func (x *Result) GetTokensEnded() uint32 {
 		return x.TokensEnded
 	}
 	return 0
-}
-
-func (x *Result) GetOnlyRemoves() bool {
-	if x != nil {
-		return x.OnlyRemoves
-	}
-	return false
-}
-
-func (x *Result) GetUnseen() bool {
-	if x != nil {
-		return x.Unseen
-	}
-	return false
 }
 
 type AwaitedPush struct {
@@ -4285,16 +4258,14 @@ func (x *PushRow) GetSharesHolds() bool {
 
 // Meta is the catalog's row for its own position and counters.
 type Meta struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Hash    []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Leader  string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Visible uint64                 `protobuf:"varint,5,opt,name=visible,proto3" json:"visible,omitempty"`
-	// If it is past visible, searches leave out what their callers can no longer read at this epoch.
-	AccessEpoch     uint64 `protobuf:"varint,160,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
-	SnapshotHorizon uint64 `protobuf:"varint,6,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
-	ObjectHorizon   uint64 `protobuf:"varint,7,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Cluster         *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash            []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Leader          string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Visible         uint64                 `protobuf:"varint,5,opt,name=visible,proto3" json:"visible,omitempty"`
+	SnapshotHorizon uint64                 `protobuf:"varint,6,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
+	ObjectHorizon   uint64                 `protobuf:"varint,7,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
 	// Updates up to here are no longer kept.
 	LogFloor  uint64 `protobuf:"varint,8,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
 	MapEpoch  uint64 `protobuf:"varint,9,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
@@ -4412,13 +4383,6 @@ func (x *Meta) GetLeader() string {
 func (x *Meta) GetVisible() uint64 {
 	if x != nil {
 		return x.Visible
-	}
-	return 0
-}
-
-func (x *Meta) GetAccessEpoch() uint64 {
-	if x != nil {
-		return x.AccessEpoch
 	}
 	return 0
 }
@@ -5126,7 +5090,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\x92\a\n" +
+	"\tlog.proto\x12\x04spur\"\xee\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5136,8 +5100,7 @@ const file_log_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\v2\r.spur.ClusterR\acluster\x12)\n" +
 	"\bcommands\x18\x05 \x03(\v2\r.spur.CommandR\bcommands\x12\x18\n" +
 	"\apublish\x18\x06 \x03(\x04R\apublish\x12\x18\n" +
-	"\avisible\x18\a \x01(\x04R\avisible\x12\"\n" +
-	"\faccess_epoch\x18\xa0\x01 \x01(\x04R\vaccessEpoch\x12)\n" +
+	"\avisible\x18\a \x01(\x04R\avisible\x12)\n" +
 	"\x10snapshot_horizon\x18\b \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\t \x01(\x04R\robjectHorizon\x12 \n" +
 	"\x05nodes\x18\n" +
@@ -5237,7 +5200,7 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xc1\x02\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x84\x02\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5247,9 +5210,7 @@ const file_log_proto_rawDesc = "" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\x12\"\n" +
-	"\fonly_removes\x18\xa0\x01 \x01(\bR\vonlyRemoves\x12\x17\n" +
-	"\x06unseen\x18\xa1\x01 \x01(\bR\x06unseen\"B\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\"B\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -5517,14 +5478,13 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd2\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xae\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x18\n" +
-	"\avisible\x18\x05 \x01(\x04R\avisible\x12\"\n" +
-	"\faccess_epoch\x18\xa0\x01 \x01(\x04R\vaccessEpoch\x12)\n" +
+	"\avisible\x18\x05 \x01(\x04R\avisible\x12)\n" +
 	"\x10snapshot_horizon\x18\x06 \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\a \x01(\x04R\robjectHorizon\x12\x1b\n" +
 	"\tlog_floor\x18\b \x01(\x04R\blogFloor\x12\x1b\n" +

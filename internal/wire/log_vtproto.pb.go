@@ -49,13 +49,6 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AccessEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessEpoch))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
-	}
 	if len(m.Archived) > 0 {
 		i -= len(m.Archived)
 		copy(dAtA[i:], m.Archived)
@@ -1199,30 +1192,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Unseen {
-		i--
-		if m.Unseen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.OnlyRemoves {
-		i--
-		if m.OnlyRemoves {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
 	}
 	if len(m.Awaited) > 0 {
 		for iNdEx := len(m.Awaited) - 1; iNdEx >= 0; iNdEx-- {
@@ -3996,13 +3965,6 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AccessEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessEpoch))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
-	}
 	if len(m.Archived) > 0 {
 		i -= len(m.Archived)
 		copy(dAtA[i:], m.Archived)
@@ -4884,9 +4846,6 @@ func (m *Batch) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AccessEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5315,12 +5274,6 @@ func (m *Result) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.OnlyRemoves {
-		n += 3
-	}
-	if m.Unseen {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6533,9 +6486,6 @@ func (m *Meta) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AccessEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessEpoch))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7559,25 +7509,6 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Archived = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)
-			}
-			m.AccessEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AccessEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9662,46 +9593,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnlyRemoves", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnlyRemoves = bool(v != 0)
-		case 161:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unseen", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unseen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17287,25 +17178,6 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Archived = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccessEpoch", wireType)
-			}
-			m.AccessEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AccessEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

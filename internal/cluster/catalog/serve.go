@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
@@ -239,33 +238,8 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	changesSource := cmd.GetAccept().GetRepeat() && result.Version != 0
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
-		return r.awaitSearches(ctx, cmd, result, due)
+		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })
 	}
-	return result, nil
-}
-
-// awaitSearches returns a write's result once searches have an epoch. While the visible epoch waits for
-// a rewrite, it returns when they enforce its removals, and says whether there is more to wait for.
-func (r *replica) awaitSearches(ctx context.Context, cmd *wire.Command, result *wire.Result, due uint64) (*wire.Result, error) {
-	err := r.until(ctx, func() bool {
-		meta := r.state.Meta()
-		return meta.Visible >= due || meta.Enforced() >= due && result.Refusal == nil
-	})
-	if err != nil || r.state.Meta().Visible >= due {
-		return result, err
-	}
-	result = proto.CloneOf(result)
-	err = r.read(func(v *state.View) error {
-		switch kind := cmd.Kind.(type) {
-		case *wire.Command_SetRepo:
-			result.Unseen = !v.NeedsNoRewrite(result.Repo)
-		case *wire.Command_SetTeam:
-			result.Unseen = !result.OnlyRemoves
-		case *wire.Command_ChangeTeam:
-			result.Unseen = len(kind.ChangeTeam.Add) > 0
-		}
-		return nil
-	})
 	return result, err
 }
 

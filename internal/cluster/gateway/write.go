@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -38,25 +37,7 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 		return nil, err
 	}
 	c.changed = true
-	if result.Unseen {
-		return result, s.awaitVisible(c, result.Epoch)
-	}
 	return result, nil
-}
-
-// awaitVisible outlasts the leader's wait for shards that rewrite a large repository.
-func (s *Server) awaitVisible(c *call, epoch uint64) error {
-	const patience, pause = 45 * time.Second, 250 * time.Millisecond
-	c.endTurn()
-	ctx, cancel := context.WithTimeout(c.r.Context(), patience)
-	defer cancel()
-	for wait.Sleep(ctx, pause) {
-		begun, _ := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{}) // After a failure it asks again.
-		if begun.GetView().GetContentEpoch() >= epoch {
-			return nil
-		}
-	}
-	return api.Errorf(api.CodeUnavailable, "Wait, and check `spur status`.", "the change is stored and any removal in it holds, but searches don't show the rest yet")
 }
 
 func checkSize(command *wire.Command) error {

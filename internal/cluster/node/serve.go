@@ -20,16 +20,11 @@ const catchUpWait = 200 * time.Millisecond
 
 // ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
 func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
-	return n.readyFor(ctx, shards, &wire.View{History: history, ContentEpoch: epoch, AccessEpoch: epoch, AccessHash: hash})
-}
-
-// readyFor is ready for a view. Of the access epoch, a replica needs only the table.
-func (n *Node) readyFor(ctx context.Context, shards []uint32, view *wire.View) []*replica {
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
 	asked := time.Now()
 	for _, number := range shards {
-		if h := hosted[number]; h != nil && h.feed.history == view.History {
-			if r := h.provedReplica(); r != nil && r.reach(ctx, view, asked) && h.feed.table.Has(view.AccessEpoch, view.AccessHash) {
+		if h := hosted[number]; h != nil && h.feed.history == history {
+			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch, asked) && h.feed.table.Has(epoch, hash) {
 				replicas = append(replicas, r)
 			}
 		}
@@ -37,10 +32,9 @@ func (n *Node) readyFor(ctx context.Context, shards []uint32, view *wire.View) [
 	return replicas
 }
 
-// reach waits for the replica to get to a view's epochs. All the waits of a request count from when it was asked, so they don't add up.
-func (r *replica) reach(ctx context.Context, view *wire.View, asked time.Time) bool {
-	reached := func() bool { return r.applied.Load() >= view.ContentEpoch && r.received.Load() >= view.AccessEpoch }
-	if !reached() {
+// reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
+func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time) bool {
+	if r.applied.Load() < epoch {
 		r.behindSince.CompareAndSwap(nil, new(asked))
 		since := r.behindSince.Load()
 		if since == nil {
@@ -52,7 +46,7 @@ func (r *replica) reach(ctx context.Context, view *wire.View, asked time.Time) b
 		}
 		ctx, cancel := context.WithDeadline(ctx, stopTime(ctx, left))
 		defer cancel()
-		if r.moved.Until(ctx, reached) != nil {
+		if r.moved.Until(ctx, func() bool { return r.applied.Load() >= epoch }) != nil {
 			return false
 		}
 	}

@@ -18,7 +18,6 @@ import (
 func advance(t *testing.T, r *replica) {
 	epoch := r.applied.Load() + 1
 	r.feed.table.Apply(&wire.Update{Epoch: epoch})
-	r.received.Store(epoch)
 	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: epoch}}}))
 }
 

@@ -48,7 +48,6 @@ func (s *Shard) Apply(step Step) error {
 	}
 	c := change{Shard: s, step: step}
 	defer func() { letGo(c.made) }()
-	defer s.rewriting.Store(false)
 	if err := locations.Guard(c.prepare); err != nil {
 		return fmt.Errorf("epoch %d: %w", step.Epoch, s.current.stack.Diagnose(err))
 	}
@@ -144,9 +143,6 @@ func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) 
 // rewrite adds one of any number of events. Their memory is bounded, since they become a run whenever they are many.
 func (c *change) rewrite(e locations.Event) error {
 	c.loose = append(c.loose, e)
-	if len(c.loose) >= maxLooseEvents {
-		c.rewriting.Store(true)
-	}
 	if len(c.loose) < eventsPerRun {
 		return nil
 	}

@@ -52,8 +52,6 @@ type Stats struct {
 	OutdatedBytes uint64
 	// Merging means that a merge is running, or is due once the shard has been quiet for a while.
 	Merging bool
-	// Rewriting means that Apply is giving many locations another Word, which takes about 5 s for each million.
-	Rewriting bool
 }
 
 // progress is what Apply moves on, besides the version.
@@ -105,7 +103,6 @@ type Shard struct {
 	mergingBuffered atomic.Bool
 	reindexed       atomic.Uint64 // the bytes done of the outdated segment that is being merged
 	unsettled       atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
-	rewriting       atomic.Bool   // Stats.Rewriting
 
 	closing context.Context
 	cancel  context.CancelFunc
@@ -134,7 +131,6 @@ func (s *Shard) Stats() (stats Stats) {
 	if s.current != nil {
 		stats = s.current.stats
 		stats.Merging = s.unsettled.Load() || s.current.outdated
-		stats.Rewriting = s.rewriting.Load()
 		if s.current.outdated {
 			stats.OutdatedBytes = max(1, stats.OutdatedBytes-min(stats.OutdatedBytes, s.reindexed.Load()))
 		}
@@ -183,7 +179,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 
 // Answers implements scan.Holder.
 func (s snapshot) Answers(content, access uint64) bool {
-	return content <= s.Epoch && access <= s.table.Epoch() && content >= max(s.Horizon, s.Floor, s.table.Horizon())
+	return max(content, access) <= s.Epoch && content >= max(s.Horizon, s.Floor, s.table.Horizon())
 }
 
 // call runs f with a context that Close cancels, and makes Close wait for it.

@@ -46,7 +46,7 @@ func TestLaterPageIsNotAnsweredByAReplicaThatCollectedItsEpoch(t *testing.T) {
 	require.False(t, w.answered(w.open(w.checkpoint(s)), view("alpha", first, first)))
 }
 
-func TestLaterPageGoesByAChangeOfAccessThatOnlyTheTableHasApplied(t *testing.T) {
+func TestLaterPageIsNotAnsweredByAReplicaThatMissedAChangeOfAccess(t *testing.T) {
 	w := newWorld(t, 1)
 	w.setWord(1, access.Private(1))
 	w.setWord(2, public)
@@ -56,19 +56,16 @@ func TestLaterPageGoesByAChangeOfAccessThatOnlyTheTableHasApplied(t *testing.T) 
 	}
 	first := w.epoch()
 	w.append(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(public)}, {Repo: 2, Word: uint32(access.Private(1))}}})
-	require.False(t, w.answered(w.shards[0], view("alpha", first, w.epoch()+1)), "the table hasn't got there")
-	require.False(t, w.answered(w.shards[0], w.now("alpha")), "the replica hasn't got there")
-
 	later := view("alpha", first, w.epoch())
+	require.False(t, w.answered(w.shards[0], later))
+
+	w.catchUp(w.shards[0], 0)
 	req := all(later)
 	req.Inline = req.Limit
-	for range 2 {
-		hits := w.search(req, scan.Run{}).Hits
-		require.Len(t, hits, 1)
-		require.Len(t, hits[0].File.Locations, 1)
-		require.EqualValues(t, 3, hits[0].File.Locations[0].Repo, "only that one was readable both then and now")
-		w.catchUp(w.shards[0], 0)
-	}
+	hits := w.search(req, scan.Run{}).Hits
+	require.Len(t, hits, 1)
+	require.Len(t, hits[0].File.Locations, 1)
+	require.EqualValues(t, 3, hits[0].File.Locations[0].Repo, "only that one was readable both then and now")
 
 	later.Withheld = []uint32{3}
 	require.Empty(t, w.search(req, scan.Run{}).Hits)

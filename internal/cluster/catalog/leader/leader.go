@@ -75,7 +75,7 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
 	l.noteExports(now, meta.ExportPins)
-	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter, rewriteGrace)
+	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
 		l.marks = l.marks[1:]
 	}
@@ -108,8 +108,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	l.roster.follow(v.Map())
 	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
 	s.findInSync()
-	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Nodes: s.nodeChanges()}
-	batch.Visible, batch.AccessEpoch = s.epochs()
+	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Visible: s.visible(), Nodes: s.nodeChanges()}
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
 		l.lastPlan = now
 		batch.Placements, batch.ForgetNodes = s.plan()
@@ -124,8 +123,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		batch.Reindexed || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible ||
-		batch.AccessEpoch > meta.Enforced() && meta.LastChange > meta.Enforced()
+		batch.Reindexed || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 

@@ -18,9 +18,6 @@ const (
 	slowTwinFactor = 8
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
-	// rewriteGrace is the same for a shard that is rewriting a large repository's locations after a change of its
-	// settings, which all its replicas do at once. It leaves a push the time to be searchable within its minute.
-	rewriteGrace = 40 * time.Second
 )
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
@@ -138,26 +135,4 @@ func (s *survey) visible() uint64 {
 		return visible
 	}
 	return max(visible, s.markBefore(s.now, applyGrace).head)
-}
-
-// epochs returns the visible epoch for the next entry. If that has to wait for a rewrite, it also returns the
-// access epoch, which goes on without it: a replica needs only its process's access table to leave a repository out.
-func (s *survey) epochs() (visible, access uint64) {
-	unheld := s.visible()
-	held := unheld
-	for _, shard := range s.synced {
-		var best uint64
-		var isRewriting bool
-		for _, replica := range shard.reports {
-			best, isRewriting = max(best, replica.GetApplied()), isRewriting || replica.GetRewriting()
-		}
-		if isRewriting && best >= s.meta.Visible {
-			held = min(held, best)
-		}
-	}
-	held = max(held, s.markBefore(s.now, rewriteGrace).head)
-	if held >= unheld {
-		return unheld, 0
-	}
-	return held, unheld
 }

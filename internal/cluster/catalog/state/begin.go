@@ -44,8 +44,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if err != nil {
 		return nil, err
 	}
-	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Enforced(), User: xxhash.Sum64String(who.user)}
-	view.History, view.AccessHash = v.meta.Cluster.History(), v.Hash(view.AccessEpoch)
+	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Visible, User: xxhash.Sum64String(who.user)}
+	view.History, view.AccessHash = v.meta.Cluster.History(), v.Hash(v.meta.Visible)
 	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader}
 	resp.HeadHash, resp.ContentHash = shortHash(v.meta), v.Hash(content)
 	if v.table.Has(req.Known, req.KnownHash) {
@@ -58,7 +58,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if err != nil {
 		return nil, err
 	}
-	s := v.newScope(who, content, view.AccessEpoch)
+	s := v.newScope(who, content, v.meta.Visible)
 	view.Reader, view.Withheld = encodeCaller(s.reader), s.withheld
 	if s.content != s.access {
 		view.Ranker = encodeCaller(s.then)

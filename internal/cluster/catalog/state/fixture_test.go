@@ -54,7 +54,7 @@ func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, setPublic("four/healed"), setPublic("four/damaged"))
 	for _, name := range []string{"four/healed", "four/damaged"} {
 		lost := h.pushBundle(name, &wire.Commit{Id: "c1"})
-		h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}, Publish: []uint64{lost.Seq}, AccessEpoch: h.Meta().Epoch})
+		h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}, Publish: []uint64{lost.Seq}})
 		h.publish(h.pushBundle(name, &wire.Commit{Id: "c2"}).Seq)
 	}
 	h.publish(h.pushBundle("four/healed", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)

@@ -179,14 +179,3 @@ func (v *View) ResultOf(id []byte) *wire.Result {
 func (v *View) ShortensReaders(c *wire.SetRepo) bool {
 	return c.Readers != nil && len(c.Readers.Principals) < len(v.repoNamed(c.Name).GetReaders())
 }
-
-// NeedsNoRewrite reports whether searches at the visible epoch are right for a repository's present settings, given
-// that they check its readers anew. They are if it has only lost readers since, or has other stars, which change no more than order.
-func (v *View) NeedsNoRewrite(id uint32) bool {
-	then, present := v.Repo(id, v.meta.Visible), v.Repo(id, now)
-	if then == nil || present == nil {
-		return true // Searches show none of its files either way.
-	}
-	hasGainedReaders := addsReaders(then, &wire.SetRepo{Public: &present.Public, Readers: &wire.Readers{Principals: present.Readers}})
-	return !hasGainedReaders && present.Name == then.Name && present.Fork == then.Fork && present.Archived == then.Archived
-}

@@ -111,8 +111,7 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	if mayAdmit && !c.OnlyRemoves {
 		t.embargoFor(t.pendingFor(c.Name), t.meta.Epoch)
 	}
-	result.OnlyRemoves = c.OnlyRemoves || !mayAdmit && !mayRepeat
-	if !result.OnlyRemoves {
+	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
 		result.Awaited = t.awaitedBy(c.Name)
 	}
 	if len(row.GetMembers()) > 0 {

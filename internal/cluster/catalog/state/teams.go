@@ -113,8 +113,6 @@ func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire
 	// One that changes nothing may be the retry of one that added members.
 	if len(joining) > 0 || len(leaving) == 0 && len(members) > 0 {
 		t.holdBack(c.Name, joining, result)
-	} else {
-		result.OnlyRemoves = t.since(4)
 	}
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil

@@ -84,7 +84,6 @@ func (t *txn) run() map[string]*wire.Result {
 	}
 	t.place()
 	t.meta.Visible = max(t.meta.Visible, min(t.batch.Visible, t.meta.Epoch))
-	t.meta.AccessEpoch = max(t.meta.AccessEpoch, min(t.batch.AccessEpoch, t.meta.Epoch))
 	t.storeChores()
 	t.moveHorizons()
 	t.storeChores()
