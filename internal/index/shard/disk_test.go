@@ -196,6 +196,7 @@ func readSaved(saved *Saved, name string) error {
 }
 
 func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
+	t.Parallel()
 	h, start := oneShardHistory(t, 0), disktest.New()
 	s, err := h.openOn(start)
 	require.NoError(t, err)
@@ -216,7 +217,7 @@ func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(harms)) {
 		harm := harms[name]
-		for bad := 1; ; bad++ {
+		for bad := 1; ; bad += unlessShort(1, 5) {
 			fs, reads := start.Crash(h.Rand, 0), 0
 			fs.AfterRead = func(data []byte) error {
 				reads++

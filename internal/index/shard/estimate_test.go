@@ -84,6 +84,7 @@ func (w *world) judge(source string, files int, limit time.Duration) (p cost.Pro
 
 // Each page's cost is measured, and it is then judged against limits on either side of that.
 func TestRefusalsAreFairInBothDirections(t *testing.T) {
+	t.Parallel()
 	type page struct {
 		query string
 		files int
@@ -91,31 +92,32 @@ func TestRefusalsAreFairInBothDirections(t *testing.T) {
 		// sure means that the estimate alone can tell that the page is affordable.
 		sure bool
 	}
-	barren := func(w *world, random *rand.Rand) { w.push(1, slowFiles(random, 800, 20, "")) }
+	scale := unlessShort(1, 2)
+	barren := func(w *world, random *rand.Rand) { w.push(1, slowFiles(random, 800/scale, 20, "")) }
 	symbolRegex := `symbol:/[0-%d].{18}[89a-f]\d\d[g-z]/`
 	for name, page := range map[string]page{
 		"no match":                {slowRegex, 50, barren, true},
 		"no match, and a limit 1": {slowRegex, 1, barren, true},
 		"the best files have no match, and all others do": {slowRegex, 50, func(w *world, random *rand.Rand) {
-			w.pushPopular(slowFiles(random, 500, 20, ""))
-			w.push(1, slowFiles(random, 5000, 20, slowMatch))
+			w.pushPopular(slowFiles(random, 500/scale, 20, ""))
+			w.push(1, slowFiles(random, 5000/scale, 20, slowMatch))
 		}, false},
 		"most of the page comes at once": {slowRegex, 50, func(w *world, random *rand.Rand) {
 			w.pushPopular(slowFiles(random, 47, 1, slowMatch))
 			barren(w, random)
 		}, true},
 		"the allowance ends in the first file": {slowRegex, 50, func(w *world, random *rand.Rand) {
-			w.push(1, slowFiles(random, 40, 1500, ""))
+			w.push(1, slowFiles(random, 40/scale, 1500, ""))
 		}, true},
 		"one huge file is among the first by id": {`content:/[a-z]{12}\s{9}1/`, 50, func(w *world, random *rand.Rand) {
-			w.push(1, slowFiles(random, 20_000, 10, "          1\n"))
-			w.push(1, map[string]string{"huge.txt": withLowID(strings.Repeat(slowFiles(random, 1, 10, "          1\n")["0.txt"], 8000))})
+			w.push(1, slowFiles(random, 20_000/scale, 10, "          1\n"))
+			w.push(1, map[string]string{"huge.txt": withLowID(strings.Repeat(slowFiles(random, 1, 10, "          1\n")["0.txt"], 8000/scale))})
 		}, true},
 		"a DFA is costly to build, and then cheap": {"content:/" + strings.Join(hexIDs(rand.New(rand.NewPCG(9, 9)), 250), "|") + "/", 50, func(w *world, random *rand.Rand) {
-			w.push(1, hexFunctions(random, 1000))
+			w.push(1, hexFunctions(random, 1000/scale))
 		}, false},
 		"several symbol: regexes": {fmt.Sprintf(symbolRegex+" OR "+symbolRegex, 7, 6), 50, func(w *world, random *rand.Rand) {
-			w.push(1, hexFunctions(random, 1000))
+			w.push(1, hexFunctions(random, 1000/scale))
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -150,6 +152,7 @@ func withLowID(text string) string {
 }
 
 func TestABriefRoundEndsThoughLittleIsCharged(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, numbered(40_000, "alpha"))
 	req := &wire.SearchRequest{View: w.now("path:dir" + strings.Repeat(" NOT path:zzz", 200) + " NOT path:.go"), BudgetUs: uint64(cost.Allowance.Microseconds())}

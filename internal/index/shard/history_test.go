@@ -26,10 +26,8 @@ import (
 var histories = flag.Uint64("histories", 12, "how many random histories to check")
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
-	count, moves := *histories, 150
-	if testing.Short() {
-		count, moves = 3, 40
-	}
+	t.Parallel()
+	count, moves := unlessShort(*histories, 3), unlessShort(150, 40)
 	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -14,12 +14,13 @@ import (
 
 // Random histories have few files of many blocks, which is where the index and the sieve decide what is scored.
 func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	words := strings.Fields("open Open opened the then file files not note x y z w \u212Aey key")
 	files := map[string]string{}
 	for n := range 6 {
 		var text strings.Builder
-		for range 1500 {
+		for range unlessShort(1500, 400) {
 			if random.IntN(400) == 0 {
 				fmt.Fprintf(&text, "func %s() {}\n", words[random.IntN(len(words))])
 			}

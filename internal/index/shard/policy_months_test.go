@@ -190,6 +190,7 @@ func simulate(shards int, length time.Duration, ofPeak, replaces float64) (f mod
 }
 
 func TestUploadsFollowPushesAtFullSize(t *testing.T) {
+	t.Parallel()
 	f := simulate(60, 30*day, 1, 1)
 	t.Logf("at peak: %+.2f", f)
 	require.LessOrEqual(t, f.uploads, 5.0)
@@ -201,6 +202,7 @@ func TestUploadsFollowPushesAtFullSize(t *testing.T) {
 }
 
 func TestOneDeletionIsSweptWithinFourWeeksAndNotByAllShardsAtOnce(t *testing.T) {
+	t.Parallel()
 	const shards = 100
 	sweptOn := map[time.Duration]int{}
 	for seed := range uint64(shards) {

@@ -69,7 +69,7 @@ func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 }
 
 func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
-	const pushes = 900
+	pushes := unlessShort(900, 300)
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.push(1, numbered(3000, strings.Repeat("filler\n", 400)))
@@ -86,7 +86,7 @@ func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
 		}
 		parts += s.Stats().Segments + s.Stats().Runs
 	}
-	t.Log("mean parts:", float64(parts)/pushes)
+	t.Log("mean parts:", float64(parts)/float64(pushes))
 	require.Less(t, parts, 7*pushes)
 }
 

@@ -23,10 +23,8 @@ const othersList = 9
 
 // A random history, with much private code added, must answer and charge exactly as shards do that were only ever given what the caller can read.
 func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
-	count, questions := *histories, 60
-	if testing.Short() {
-		count = 3
-	}
+	t.Parallel()
+	count, questions := unlessShort(*histories, 3), unlessShort(60, 15)
 	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -66,7 +66,8 @@ func TestWhatASalvageKeptGoesWithTheHorizon(t *testing.T) {
 
 // The trees are those of a later epoch than the checkpoint's, and the replica merges before it replays the log.
 func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing.T) {
-	for seed := range uint64(8) {
+	t.Parallel()
+	for seed := range unlessShort[uint64](8, 2) {
 		h := oneShardHistory(t, seed)
 		for range 25 {
 			h.step()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -44,7 +45,7 @@ func (s secret) files() map[string]string {
 
 // guesses returns queries, by name, that would magnify any work on the guessed secret.
 func guesses() map[string]string {
-	const terms = 150
+	terms := unlessShort(150, 20)
 	var parts, common []string
 	for size := 5; len(parts) < terms; size++ {
 		for i := range len(guessed.word) - size + 1 {
@@ -100,8 +101,8 @@ func babbledFiles(random *rand.Rand, count int) map[string]string {
 func (w *world) pushReadable() {
 	random := rand.New(rand.NewPCG(1, 1))
 	w.setWord(2, access.Private(1))
-	w.push(2, babbledFiles(random, 1200))
-	w.push(1, babbledFiles(random, 2000))
+	w.push(2, babbledFiles(random, unlessShort(1200, 300)))
+	w.push(1, babbledFiles(random, unlessShort(2000, 700)))
 }
 
 // totalWork returns all the work of each kind of request, uncharged work too. It asks twice, since the first may fill caches.
@@ -131,6 +132,7 @@ func assertSameWork(t *testing.T, right, wrong *world, view func(w *world, sourc
 }
 
 func TestWorkTellsNothingOfAPrivateFile(t *testing.T) {
+	t.Parallel()
 	require.NotEqual(t, ownerOfList(guessed.list), ownerOfList(unguessed.list))
 	for _, merged := range []bool{false, true} {
 		t.Run(fmt.Sprint("merged=", merged), func(t *testing.T) {
@@ -156,14 +158,15 @@ func manyOwnFiles(t *testing.T) *world {
 	w.setWord(2, access.Private(1))
 	w.setWord(3, access.Private(othersList))
 	w.push(1, babbledFiles(random, 500))
-	w.push(2, babbledFiles(random, 5000))
-	w.push(3, babbledFiles(random, 2000))
+	w.push(2, babbledFiles(random, unlessShort(5000, 3000)))
+	w.push(3, babbledFiles(random, unlessShort(2000, 200)))
 	w.settle(w.shards[0])
 	return w
 }
 
-// With so many, what a list has of them is estimated, and read from the list itself.
+// With so many, what a list has of them is estimated, and is read from the list itself.
 func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
+	t.Parallel()
 	w := manyOwnFiles(t)
 	for _, source := range []string{"abcd", "abc def", "/ab[c-e]f/ lang:go", "f123", "path:d7/f7", "path:/f4.*7\\.go/ abc", "repo:o/2 ponm", "path:d3/f23 NOT abc"} {
 		req := all(w.now(source))
@@ -174,23 +177,35 @@ func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
 
 // The sieve of a run's paths is all that requests build for later ones.
 func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
+	t.Parallel()
 	w := manyOwnFiles(t)
 	req := &wire.SearchRequest{View: w.now("path:absent")}
 	whole := cost.Total(w.search(req, member(1, 20)).Work)
 	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sieve built")
 
-	t.Run("a stop loses nothing, and the next request goes on", func(t *testing.T) {
+	t.Run("a deadline stops it", func(t *testing.T) {
 		w := manyOwnFiles(t)
 		late := member(1, 21)
 		late.Deadline = time.Now()
 		resp := w.search(req, late)
 		require.True(t, resp.OutOfBudget)
 		require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
-		work := cost.Total(resp.Work)
-		require.Less(t, work, whole/2)
-		work += cost.Total(w.search(req, member(1, 21)).Work)
-		require.Less(t, work, whole+whole/10)
 		w.check(all(w.now("f123")), member(1, 21))
+	})
+	t.Run("the next request goes on where one stopped", func(t *testing.T) {
+		w := manyOwnFiles(t)
+		var done time.Duration
+		stopping := member(1, 21)
+		stopping.Yield = func(worked time.Duration) error {
+			done = worked
+			if worked > whole/4 {
+				return io.EOF
+			}
+			return nil
+		}
+		_, err := scan.Search(t.Context(), w.shards, req, stopping)
+		require.ErrorIs(t, err, io.EOF)
+		require.Less(t, done+cost.Total(w.search(req, member(1, 21)).Work), whole+whole/10)
 	})
 	t.Run("a request that is cancelled stops", func(t *testing.T) {
 		w := manyOwnFiles(t)
@@ -216,12 +231,13 @@ func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 }
 
 func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	random := rand.New(rand.NewPCG(3, 4))
 	w.setWord(1, access.Public(1, 0))
 	w.push(1, babbledFiles(random, 50))
 	// Lists 1 and 2 are large. Each of the others has a few files, and list 6 is nobody's.
-	for list, files := range map[uint32]int{1: 3000, 2: 2500, 3: 5, 4: 5, 5: 5, 6: 5} {
+	for list, files := range map[uint32]int{1: unlessShort(3000, 1500), 2: unlessShort(2500, 500), 3: 5, 4: 5, 5: 5, 6: 5} {
 		w.setWord(10+list, access.Private(list))
 		w.push(10+list, babbledFiles(rand.New(rand.NewPCG(uint64(list), 4)), files))
 	}
@@ -239,6 +255,7 @@ func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
 }
 
 func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, babbledFiles(rand.New(rand.NewPCG(5, 5)), 50))
 	for list, files := range map[uint32]int{1: 1500, 2: 1500, 3: 1500, 4: 5, 5: 5} {
@@ -302,6 +319,7 @@ func (w *world) pushMerged(s secret, word access.Word) {
 }
 
 func TestWorkTellsNothingOfWithdrawnFiles(t *testing.T) {
+	t.Parallel()
 	for name, withdraw := range withdrawals {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -329,6 +347,7 @@ func TestWorkTellsNothingOfWithdrawnFiles(t *testing.T) {
 
 // The repository has been opened to the caller, while a push that may remove the secret isn't published yet.
 func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
+	t.Parallel()
 	for name, word := range map[string]access.Word{"made public": public, "shared": access.Private(1)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -348,6 +367,7 @@ func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
 
 // A caller can keep a snapshot for minutes, and with it their lists of that time.
 func TestWorkTellsNothingOfFilesPushedAfterTheSnapshot(t *testing.T) {
+	t.Parallel()
 	for name, after := range map[string]func(w *world, s secret){
 		"to a list that the caller had": func(w *world, s secret) {
 			w.setWord(s.repo, access.Private(1))
@@ -418,6 +438,7 @@ func TestReadsFromDiskAreChargedByWhatTheCallerCanRead(t *testing.T) {
 }
 
 func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
+	t.Parallel()
 	copied := babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
 	copies := func(w *world, s secret) {
 		w.setWord(s.repo, access.Private(s.list))

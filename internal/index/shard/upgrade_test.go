@@ -132,6 +132,7 @@ func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {
 }
 
 func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
+	t.Parallel()
 	w := earlierClassesWorld(t)
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v1-classes")))
