@@ -148,17 +148,13 @@ func (f publicFilter) Narrow(rest locations.Remainder) segment.Iterator {
 
 // addOwnDocs adds those of a run's private docs whose positions are in the caller's sight of it, given their lists.
 func (r *request) addOwnDocs(sight *segment.Sight, private *privateDocs, lists locations.List, positions *locations.Sight) {
-	const costOfDoc, docsAtOnce = 8, 4096
+	const costOfDoc, docsAtOnce = 5, 4096
 	for i := range lists.IndexesIn(private.lists) {
 		for docs := range slices.Chunk(private.docs[private.starts[i]:private.starts[i+1]], docsAtOnce) {
 			if !r.spend(len(docs) * costOfDoc) {
 				return
 			}
-			for _, doc := range docs {
-				if positions.Has(doc.position) {
-					sight.Add(doc.extent)
-				}
-			}
+			positions.AddDocs(sight, docs)
 		}
 	}
 }

@@ -38,32 +38,27 @@ type privateDocs struct {
 	// Those of lists[i] are docs[starts[i]:starts[i+1]], in order of position.
 	lists  locations.List
 	starts []uint32
-	docs   []privateDoc
+	docs   []segment.Placed
 }
 
-type privateDoc struct {
-	position uint32
-	extent   segment.Extent
-}
-
-// listedDoc is a privateDoc with its reader list.
+// listedDoc is a doc with its position's reader list.
 type listedDoc struct {
 	list uint32
-	privateDoc
+	segment.Placed
 }
 
 func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
 	if len(all) == 0 {
 		return privateDocs{}
 	}
-	order := func(doc listedDoc) uint64 { return uint64(doc.list)<<32 | uint64(doc.position) }
+	order := func(doc listedDoc) uint64 { return uint64(doc.list)<<32 | uint64(doc.Position) }
 	slices.SortFunc(all, sched.Paced(pacer, func(a, b listedDoc) int { return cmp.Compare(order(a), order(b)) }))
-	p := privateDocs{docs: make([]privateDoc, len(all))}
+	p := privateDocs{docs: make([]segment.Placed, len(all))}
 	for i, doc := range all {
 		if i == 0 || doc.list != all[i-1].list {
 			p.lists, p.starts = append(p.lists, doc.list), append(p.starts, uint32(i))
 		}
-		p.docs[i] = doc.privateDoc
+		p.docs[i] = doc.Placed
 	}
 	p.starts = append(p.starts, uint32(len(all)))
 	return p
@@ -137,7 +132,7 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 		var private []listedDoc
 		for doc, span := range d.inBoth(in.Segment, run) {
 			for list, position := range positions.Private(span) {
-				private = append(private, listedDoc{list, privateDoc{position, in.Extent(doc)}})
+				private = append(private, listedDoc{list, segment.Placed{Position: position, Extent: in.Extent(doc)}})
 			}
 			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
 				endings = d.updatePublic(&next, doc, from.lastEpoch, endings)

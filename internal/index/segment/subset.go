@@ -94,16 +94,38 @@ func (s *Subset) AddRange(first, end uint32) {
 
 // AddExcept adds those of some increasing numbers that another Subset lacks.
 func (s *Subset) AddExcept(numbers []uint32, except *Subset) {
-	for len(numbers) > 0 {
-		index := numbers[0] / 64
+	for i := 0; i < len(numbers); {
+		index := numbers[i] / 64
 		var word uint64
-		for ; len(numbers) > 0 && numbers[0]/64 == index; numbers = numbers[1:] {
-			word |= 1 << (numbers[0] % 64)
+		for ; i < len(numbers) && numbers[i]/64 == index; i++ {
+			word |= 1 << (numbers[i] % 64)
 		}
 		word &^= except.word(index)
 		if word != 0 {
 			s.addWord(index, word)
 		}
+	}
+}
+
+// pendingWord gathers the numbers that are to be added to one word of a Subset.
+type pendingWord struct {
+	set     *Subset
+	index   uint32
+	numbers uint64
+}
+
+func (w *pendingWord) add(index uint32, numbers uint64) {
+	if index != w.index {
+		w.flush()
+	}
+	w.index = index
+	w.numbers |= numbers
+}
+
+func (w *pendingWord) flush() {
+	if w.numbers != 0 {
+		w.set.addWord(w.index, w.numbers)
+		w.numbers = 0
 	}
 }
 
@@ -145,6 +167,14 @@ func (s *Subset) Seek(n uint32) uint32 {
 		laterWords = ^uint64(0)
 	}
 	return End
+}
+
+// countFrom counts its numbers from one on.
+func (s *Subset) countFrom(n uint32) (count int) {
+	for n = s.Seek(n); n != End; n = s.Seek(n&^63 + 64) {
+		count += bits.OnesCount64(s.word(n/64) >> (n % 64))
+	}
+	return count
 }
 
 // appendRange appends its numbers in [from, to).

@@ -82,6 +82,7 @@ func openBench(b *testing.B) *bench {
 	b.Cleanup(func() { require.NoError(b, n.Close()) })
 	b.Logf("opened in %v", time.Since(began))
 	n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.progress.LastPush
+	n.table.Apply(&wire.Update{Epoch: n.epoch}) // A shard that was kept is ahead of the new table.
 	if n.seq == 0 {
 		n.fill(b, load)
 	}

@@ -27,6 +27,7 @@ func worldWithFullDisk(t *testing.T) (w *world, free func()) {
 }
 
 func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
+	t.Parallel()
 	const size = 1 << 20
 	w, free := worldWithFullDisk(t)
 	s := w.shards[0]
@@ -44,6 +45,7 @@ func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
 }
 
 func TestStagingThatFailsAgainAndAgainTakesNoMoreMemory(t *testing.T) {
+	t.Parallel()
 	for _, files := range []int{maxLooseEvents, 3 * maxLooseEvents} {
 		w, free := worldWithFullDisk(t)
 		s, copies := w.shards[0], map[string]string{}

@@ -69,6 +69,7 @@ func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
 }
 
 func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, numbered(3000, "alpha"))
 	w.push(2, numbered(600, "beta"))

@@ -69,6 +69,7 @@ func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 }
 
 func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
+	t.Parallel()
 	pushes := unlessShort(900, 300)
 	w := newWorld(t, 1)
 	s := w.shards[0]

@@ -79,6 +79,7 @@ func TestAnswersAreRightWhereMostIsPrivate(t *testing.T) {
 }
 
 func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
+	t.Parallel()
 	for name, content := range map[string]string{"many lines": strings.Repeat("abc def\n", 1<<19), "one line": strings.Repeat("abc def ", 1<<19)} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)

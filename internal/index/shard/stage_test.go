@@ -20,6 +20,7 @@ import (
 )
 
 func TestLargePushIsStampedOrRewrittenAtPublish(t *testing.T) {
+	t.Parallel()
 	for name, word := range map[string]access.Word{"same word": public, "new word": access.Private(2)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -91,6 +91,7 @@ func TestIndexingAHugeLineMakesNoCopyOfItOnTheHeap(t *testing.T) {
 
 // A huge line is indexed in pieces. Each word lies across the end of one, or near it.
 func TestEveryPartOfAHugeLineIsFound(t *testing.T) {
+	t.Parallel()
 	const piece = 32 << 10
 	random := rand.New(rand.NewPCG(1, 1))
 	var line strings.Builder
