@@ -32,6 +32,21 @@ func WithClient(ctx context.Context, c *Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, c)
 }
 
+// ClientOf returns the client that a context names, or nil.
+func ClientOf(ctx context.Context) *Client {
+	c, _ := ctx.Value(clientKey{}).(*Client)
+	return c
+}
+
+// DropIfAwaited drops a client that has kept its request waiting for so long, and reports whether it is dropped. The request must not have ended.
+func (c *Client) DropIfAwaited(atLeast time.Duration) bool {
+	since := c.awaitedSince.Load()
+	if since != nil && time.Since(*since) >= atLeast && !c.dropped.Swap(true) {
+		c.drop()
+	}
+	return c.dropped.Load()
+}
+
 // Await says that the request waits for its client, until Resume.
 func (c *Client) Await() { c.AwaitAgain(0) }
 

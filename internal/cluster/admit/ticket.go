@@ -54,8 +54,7 @@ type Ticket struct {
 // Enter waits until a caller's request may begin. If ctx ends first, the error is a
 // rate_limited for the caller. Otherwise the request must Leave, which ctx has no part in.
 func (q *Queue) Enter(ctx context.Context, caller Caller, need Need) (*Ticket, error) {
-	t := &Ticket{q: q, account: q.accountOf(caller)}
-	t.client, _ = ctx.Value(clientKey{}).(*Client)
+	t := &Ticket{q: q, account: q.accountOf(caller), client: ClientOf(ctx)}
 	if err := t.Reserve(ctx, need); err != nil {
 		t.Leave()
 		return nil, err

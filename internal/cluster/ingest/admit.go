@@ -23,6 +23,8 @@ const (
 	// A large push holds chunks and an open bundle, and for each file its place in a sorted run and in a set.
 	memoryPerPush = 48 << 20
 	memoryPerFile = 96
+	// While its client is slow, it keeps the chunk that is arriving and the buffers of its run.
+	memoryWhileSlow = 3 * chunkBytes
 	// The next three are held while a client sends. So one sender may have only half of each, and loses its part to another if it stalls.
 	//
 	// windowBudget is for the zstd decoders of bodies over freeWindow: a sender's half is 192 from Spur's own client, or 24 at zstd's usual most.
@@ -132,6 +134,7 @@ func (p *push) admit(ctx context.Context, lines *lineReader) error {
 		return err
 	}
 	defer lines.releaseFirst()
+	p.memory.sender, p.memory.client = lines.from.sender, admit.ClientOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.
@@ -170,7 +173,7 @@ func (p *push) nextChunk(ctx context.Context, lines *lineReader, finishParsing f
 		if idleErr == nil && p.out.fillsSlowly() {
 			idleErr = p.out.upload()
 		}
-		p.holdOnly(filesSeen*memoryPerFile + p.old.memory() + p.out.open.size())
+		p.holdOnly(memoryWhileSlow + filesSeen*memoryPerFile + p.old.memory() + p.out.open.size())
 	})
 	c, err := lines.next()
 	if timer.Stop() {

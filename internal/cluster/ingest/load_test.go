@@ -180,7 +180,7 @@ func TestSlowPushesHoldOnlyWhatTheyHaveSent(t *testing.T) {
 			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
 		}
 		time.Sleep(time.Second)
-		require.GreaterOrEqual(t, c.freeMemory(), int64(memoryBudget-slow*2*chunkBytes))
+		require.GreaterOrEqual(t, c.freeMemory(), int64(memoryBudget-slow*(memoryWhileSlow+2*chunkBytes)))
 		c.must(full("c1"), lines...)
 		for _, finish := range finishes {
 			require.Equal(t, "ok", finish())

@@ -4,7 +4,14 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/admit"
 )
+
+// A push gives way to another sender's once its client has kept it waiting for giveWayAfter. That is long, since
+// it has much to lose, and within the other's patience. Those who wait look for such pushes every giveWayPoll.
+const giveWayAfter, giveWayPoll = 15 * time.Second, time.Second
 
 // memoryPool is the memory of large pushes. A push holds all that it needs while it works, and only a part while its client is slow.
 //
@@ -25,6 +32,9 @@ func newMemoryPool(size int64) *memoryPool {
 
 // claim is one push's part of a pool, whose lock guards it.
 type claim struct {
+	sender admit.Caller
+	// client is nil if the push has none that could stall.
+	client     *admit.Client
 	held, need int64
 	// working says that it holds all that it needs.
 	working        bool
@@ -45,16 +55,33 @@ func (m *memoryPool) holdAll(ctx context.Context, c *claim, need int64) bool {
 	m.waiting = slices.Insert(m.waiting, place, c)
 	m.grant()
 	m.mu.Unlock()
-	select {
-	case <-c.ready:
-		return true
-	case <-ctx.Done():
+	for ctx.Err() == nil {
+		select {
+		case <-c.ready:
+			return true
+		case <-time.After(giveWayPoll):
+			m.dropStallsFor(c)
+		case <-ctx.Done():
+		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.waiting = slices.DeleteFunc(m.waiting, func(other *claim) bool { return other == c })
 	m.grant()
 	return c.working
+}
+
+// dropStallsFor breaks off other senders' stalled pushes, as far as a claim can't be granted while they last.
+func (m *memoryPool) dropStallsFor(c *claim) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	lacks := c.need - c.held - m.freeAfter(m.clock)
+	for other := range m.claims {
+		mayGiveWay := !other.working && other.sender != c.sender && other.client != nil
+		if lacks > 0 && mayGiveWay && other.client.DropIfAwaited(giveWayAfter) {
+			lacks -= other.held
+		}
+	}
 }
 
 // holdOnly gives back all that a claim holds but so many bytes.

@@ -332,3 +332,28 @@ func TestAStringIsDecodedOnlyAsFarAsAFileCanGo(t *testing.T) {
 	out, _ = unquote(src)
 	require.True(t, bytes.Equal(src[:blob.MaxSize], out), "the largest file is whole")
 }
+
+func TestStalledLargePushesAreChargedAndGiveWayToAnotherSenders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.memory = newMemoryPool(memoryPerPush + memoryWhileSlow)
+		lines := bulk("v", 150, 8000)
+		arriving, client := io.Pipe()
+		stalled := admit.NewClient(func() { client.Close() })
+		ended := make(chan error)
+		go func() {
+			_, err := c.Push(admit.WithClient(t.Context(), stalled), Sender{}, arriving, "", false)
+			ended <- err
+		}()
+		whole := body(repoNumber(1), lines...).Bytes()
+		_, err := client.Write(whole[:len(whole)-100])
+		require.NoError(t, err)
+		stalled.Await()
+		time.Sleep(time.Second)
+
+		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...), "its own sender's push waits in vain")
+		_, err = c.Push(t.Context(), Sender{TokenHash: []byte("another")}, body(full("c1"), lines...), "", false)
+		require.NoError(t, err)
+		require.Error(t, <-ended)
+	})
+}
