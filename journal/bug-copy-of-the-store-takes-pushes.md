@@ -20,7 +20,7 @@ The log names the archive's newest object. A follower that lacks it lets the oth
 
 **Still open.** If no other catalog can lead, one whose copy is younger than `--snapshot-age` does. To it, that copy looks just like the cluster's own store after the loss of its newest objects, and a catalog must go on with that.
 
-**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, and those of `catalog/stored_test.go`. One case of `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone` is marked as a known bug.
+**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, `TestAShardProcessOnACopyOfTheStoreGivesNothingUp`, and those of `catalog/stored_test.go`. One case of `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone` is marked as a known bug.
 
 **Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it.
 If only the leader loses its way to the store, pushes wait about 6 seconds for another, where they didn't wait. One entry a second names an object of the archive, and each follower looks for it.

@@ -145,6 +145,25 @@ func TestAShardProcessOnAnotherStoreGivesNothingUp(t *testing.T) {
 	verify(t, f.admin)
 }
 
+func TestAShardProcessOnACopyOfTheStoreGivesNothingUp(t *testing.T) {
+	t.Parallel()
+	f := newMovable(t)
+	push(t, f.admin, "o/a", "before")
+	copied, earlier := harness.CopyOfStore(t, f.store), glob(t, f.store, "??", "*.bundle.*")
+	push(t, f.admin, "o/b", "since")
+	// From then on only checkpoints that the copy lacks hold the push.
+	awaitCollected(t, without(glob(t, f.store, "??", "*.bundle.*"), earlier)[0])
+
+	wipe(t, f.Fleet, harness.Shard)
+	f.move(copied, harness.Shard)
+	// As above, this outlasts the time after which it would be sure.
+	f.awaitLog(harness.Shard, "leader lacks what was just stored", 2*4*13)
+
+	f.move(f.store, harness.Shard)
+	requireSees(t, f.admin, "o/a@before", "o/b@since")
+	verify(t, f.admin)
+}
+
 func TestAShardProcessReadsItsOwnStoreForAGatewayThatHasAnother(t *testing.T) {
 	t.Parallel()
 	f := newMovable(t)
