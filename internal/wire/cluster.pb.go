@@ -2901,7 +2901,9 @@ type ReplicaReport struct {
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	// Those of unstaged that only need time: the last attempt at them has not failed.
-	UnderWay      []uint64 `protobuf:"varint,41,rep,packed,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	UnderWay []uint64 `protobuf:"varint,41,rep,packed,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	// The pending pushes that it has staged without some content that they name, in order.
+	Lacking       []uint64 `protobuf:"varint,42,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3009,6 +3011,13 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 func (x *ReplicaReport) GetUnderWay() []uint64 {
 	if x != nil {
 		return x.UnderWay
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetLacking() []uint64 {
+	if x != nil {
+		return x.Lacking
 	}
 	return nil
 }
@@ -3982,7 +3991,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
 	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion\"\xe1\x02\n" +
+	"\aversion\x18< \x01(\tR\aversion\"\xfb\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
@@ -3997,7 +4006,8 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
 	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12\x1b\n" +
-	"\tunder_way\x18) \x03(\x04R\bunderWay\"\xa9\x01\n" +
+	"\tunder_way\x18) \x03(\x04R\bunderWay\x12\x18\n" +
+	"\alacking\x18* \x03(\x04R\alacking\"\xa9\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +

@@ -10,12 +10,18 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // awaitFiles waits for an answer from every shard with exactly these files.
@@ -160,8 +166,8 @@ func TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository(t *testing.T
 	bundles := c.made("bundle", func() { w = c.fill() })
 	process := c.Members(harness.Shard)[0]
 	process.Stop()
-	for shard := range shards {
-		require.NoError(t, aside.Move(filepath.Join(process.Dir, fmt.Sprint("shard-", shard))))
+	for number := range shards {
+		require.NoError(t, aside.Move(filepath.Join(process.Dir, fmt.Sprint("shard-", number))))
 	}
 	c.remove(bundles...)
 	c.restart(harness.Gateway)
@@ -223,6 +229,38 @@ func TestEitherReplicaAloneStoresWhatARefillHasNamed(t *testing.T) {
 			c.succeed("backup", "--to", filepath.Join(t.TempDir(), "backup"))
 		})
 	}
+}
+
+// setAsideWith gives a process a folder of shard 0 that was set aside, and has only this file.
+func (c *cluster) setAsideWith(process *harness.Member, file contract.File) {
+	engine, err := shard.Open(aside.Places(filepath.Join(process.Dir, "shard-0"))[0], access.NewTable())
+	require.NoError(c.t, err)
+	defer engine.Close()
+	id, _ := blob.Hash([]byte(file.Content))
+	ops, blobs := []*wire.Op{{Blob: id[:], Path: []byte(file.Path)}}, []*wire.Blob{{Id: id[:], Content: []byte(file.Content)}}
+	require.NoError(c.t, engine.Stage(c.t.Context(), &wire.Push{Seq: 1, Repo: 1}, ops, blobs))
+	saved, err := engine.Save(c.t.Context())
+	require.NoError(c.t, err)
+	saved.Release()
+}
+
+func TestContentThatIsSplitBetweenTwinsOldFoldersHeals(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a repository isn't healed if each twin has set aside a different part of its lost content")
+	c := launch(t, 1, 2)
+	split := files("split", 2, 0)
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/split", "1", split) })...)
+	for i, process := range c.Members(harness.Shard) {
+		c.setAsideWith(process, split[i])
+	}
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.awaitLog("pushed a damaged repository again", c.Members(harness.Gateway)...)
+	require.Eventually(t, func() bool {
+		page, err := c.admin.Search(t.Context(), contract.Search{Query: "content:needle"})
+		return err == nil && len(page.Results) == len(split)
+	}, 30*time.Second, time.Second)
 }
 
 func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {

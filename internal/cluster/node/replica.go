@@ -266,6 +266,6 @@ func (r *replica) report() *wire.ReplicaReport {
 	return &wire.ReplicaReport{
 		Shard: r.number, Received: r.received.Load(), Unstaged: slices.Sorted(maps.Keys(r.unstaged)), Applied: r.applied.Load(),
 		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes, UnderWay: r.underWay(),
+		OutdatedBytes: stats.OutdatedBytes, UnderWay: r.underWay(), Lacking: r.lacking(),
 	}
 }

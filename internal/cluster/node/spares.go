@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -31,5 +32,25 @@ func (h *host) findSetAside(ctx context.Context, wants []*wire.Want) (found []*w
 // borrow takes from the folders that were set aside the content that a push still lacks once its slices are staged. That is
 // part of staging, so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
 func (r *replica) borrow(s *staging) bool {
-	return r.retry(s.ctx, "borrow", func() error { return r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir)) })
+	if !r.engine.LacksContent(s.push.Seq) {
+		return true
+	}
+	tried := r.retry(s.ctx, "borrow", func() error {
+		err := r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
+		s.failing.Store(err != nil)
+		return err
+	})
+	s.lacks.Store(r.engine.LacksContent(s.push.Seq))
+	return tried
+}
+
+// lacking returns the pending pushes whose content could not all be borrowed. The caller holds mu.
+func (r *replica) lacking() (seqs []uint64) {
+	for seq, s := range r.pending {
+		if s.lacks.Load() {
+			seqs = append(seqs, seq)
+		}
+	}
+	slices.Sort(seqs)
+	return seqs
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,15 +45,8 @@ func newTestHost(t *testing.T) *host {
 	return newHost(t.Context(), f, "cluster", 0)
 }
 
-func TestAPushIsStagedOnlyOnceItHasBorrowedItsContent(t *testing.T) {
-	h, content := newTestHost(t), "needle\n"
-	old := openWith(t, h, content)
-	saved, err := old.Save(t.Context())
-	require.NoError(t, err)
-	saved.Release()
-	require.NoError(t, old.Close())
-	require.NoError(t, aside.Move(h.dir))
-
+// stageByID has a new replica stage a push that only names some content.
+func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
 	named := bundle.NewBuilder(1)
 	ops, _ := addOf(content)
 	named.AddOp(ops[0])
@@ -61,12 +56,35 @@ func TestAPushIsStagedOnlyOnceItHasBorrowedItsContent(t *testing.T) {
 
 	engine, err := shard.Open(h.dir, h.feed.table)
 	require.NoError(t, err)
-	defer engine.Close()
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	r := newReplica(h, engine)
 	r.mu.Lock()
 	r.stage([]*wire.Push{push})
 	r.mu.Unlock()
 	r.tasks.Wait()
 	require.Empty(t, r.report().Unstaged)
-	require.NoError(t, engine.Apply(firstStep(push)), "the step has nothing left to index")
+	return r, push
+}
+
+func TestAPushIsStagedOnlyOnceItHasBorrowedItsContent(t *testing.T) {
+	h, content := newTestHost(t), "needle\n"
+	old := openWith(t, h, content)
+	saved, err := old.Save(t.Context())
+	require.NoError(t, err)
+	saved.Release()
+	require.NoError(t, old.Close())
+	// The first of the places that are looked in can't be listed.
+	unreadable := aside.Places(h.dir)[0]
+	require.NoError(t, os.MkdirAll(filepath.Dir(unreadable), 0o700))
+	require.NoError(t, os.WriteFile(unreadable, nil, 0o600))
+	require.NoError(t, aside.Move(h.dir))
+
+	r, push := stageByID(t, h, content)
+	require.Empty(t, r.report().Lacking)
+	require.NoError(t, r.engine.Apply(firstStep(push)), "the step has nothing left to index")
+}
+
+func TestAReplicaSaysThatItLacksAPushsContent(t *testing.T) {
+	r, push := stageByID(t, newTestHost(t), "needle\n")
+	require.Equal(t, []uint64{push.Seq}, r.report().Lacking)
 }

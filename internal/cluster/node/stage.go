@@ -44,6 +44,8 @@ type staging struct {
 	lostAt atomic.Uint64
 	// unread says that some slice of it was passed over for that reason.
 	unread atomic.Bool
+	// lacks says that it was staged without some content that it names.
+	lacks atomic.Bool
 	// left counts the bundles to go. done is closed after the last.
 	left atomic.Int32
 	done chan struct{}

@@ -64,9 +64,6 @@ func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) erro
 			return nil
 		}
 		waiting := p.copyUnclassified()
-		if len(waiting) == 0 {
-			return nil
-		}
 		snap, err := s.snapshot()
 		if err != nil {
 			return err
@@ -127,7 +124,7 @@ func readDonors(ctx context.Context, donors []string, wanted map[blob.ID]*classi
 		dir := disk.Local().Path(folder)
 		names, err := dir.Disk.List(dir.Name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+			slog.Warn("passing over a folder that might have had lost content", "reason", err)
 		}
 		for _, name := range names {
 			if len(wanted) == 0 || filepath.Ext(name) != segmentExt {
@@ -171,4 +168,17 @@ func readDonor(ctx context.Context, path disk.Path, wanted map[blob.ID]*classifi
 		}
 	}
 	return nil
+}
+
+// LacksContent reports whether a staged push names content that hasn't come.
+func (s *Shard) LacksContent(seq uint64) bool {
+	s.write.Lock()
+	p := s.staged[seq]
+	s.write.Unlock()
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.unclassified) > 0
 }

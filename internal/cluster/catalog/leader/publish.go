@@ -79,18 +79,26 @@ func (s *survey) progress(push *state.Pending) staging {
 		if len(replicas) == 0 {
 			replicas = s.catchingUp(shard)
 		}
-		done := 0
+		done, lacking, atWork := 0, 0, 0
 		for _, replica := range replicas {
 			_, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq)
 			_, underWay := slices.BinarySearch(replica.GetUnderWay(), push.Push.Seq)
+			_, lacksContent := slices.BinarySearch(replica.GetLacking(), push.Push.Seq)
 			switch {
 			case underWay:
 				least = min(least, twinUnderWay)
+				atWork++
+			case lacksContent:
+				lacking++
 			case waiting || replica.GetReceived() < push.AcceptedEpoch:
 				least = min(least, twinHindered)
 			default:
 				done++
 			}
+		}
+		// A twin may be borrowing what the others lack. If none is, only publishing the push can show it to be lost.
+		if atWork == 0 {
+			done += lacking
 		}
 		if done == 0 && len(replicas) > 0 {
 			return unstaged

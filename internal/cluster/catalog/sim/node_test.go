@@ -21,6 +21,8 @@ type node struct {
 	stuck  func(*wire.Push) bool
 	// onlySlow says that it is at work on those pushes, and not failing.
 	onlySlow bool
+	// lacksContent has it say so of every push that it has staged.
+	lacksContent bool
 }
 
 type location struct {
@@ -90,6 +92,9 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 		} else if !done {
 			r.staged[seq] = slices.DeleteFunc(slices.Clone(n.get(known[seq].Bundles[0].Object).([]op)), func(o op) bool { return shardOf(o.blob) != shard })
 		}
+	}
+	if n.lacksContent {
+		report.Lacking = slices.Sorted(maps.Keys(r.staged))
 	}
 	for _, u := range updates {
 		if slices.ContainsFunc(u.Published, func(seq uint64) bool { return slices.Contains(report.Unstaged, seq) }) {

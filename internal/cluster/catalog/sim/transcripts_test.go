@@ -128,6 +128,19 @@ func TestAPushWaitsForATwinAtWorkSoThatEitherMayBeLost(t *testing.T) {
 	require.Equal(t, large, w.indexed("o/mono"))
 }
 
+func TestAPushWaitsForTheOnlyTwinThatCanBorrowItsContent(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	borrower, other := w.nodes[0], w.nodes[1]
+	borrower.stuck, borrower.onlySlow, other.lacksContent = func(*wire.Push) bool { return true }, true, true
+	commit := w.push("o/a", files{"x": 0})
+	w.settle(200)
+	require.Empty(t, w.indexed("o/a"))
+
+	borrower.stuck, borrower.lacksContent = nil, true
+	w.settle(4)
+	require.Equal(t, commit, w.indexed("o/a"), "if none has it, it must be found lost")
+}
+
 func TestATwinThatNeverFinishesAPushIsGivenUp(t *testing.T) {
 	w := newWorld(t, 2, 2)
 	w.nodes[0].stuck, w.nodes[0].onlySlow = func(*wire.Push) bool { return true }, true
