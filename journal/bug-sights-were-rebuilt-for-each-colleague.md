@@ -6,10 +6,11 @@
 
 **Cause.** The fix for a search's time kept a sight for each caller's whole set of lists. No two were alike, each held the million files, and three filled the cache.
 
-**Fix.** A list with 2,048 positions or more in a run has a part of its own, which all its readers share. A caller's sight joins those parts and one for their other lists. The same scene then took 49 ms of CPU a search, and no search after the first was cut short. What is left is the join, and the sight of each segment, which are still for one caller.
+**A fix that fell short.** A list with 2,048 positions or more in a run got a part of its own, which all its readers shared. The scene then took 49 ms a search. But files that many people read through many small lists were still built for each of them,
+as was the sight of each segment, and what running requests held wasn't counted.
 
-Files that many people read through many small lists are still built for each of them. Sharing those needs a key for the lists that callers have in common, which wasn't tried.
+**Fix.** Nothing is kept for a caller. The shard keeps [one form for all](sights.md#the-design), and each request joins its part in a few bits for each file. The scene took 25 ms a search, with none cut short, and the join has since been made about twice as quick.
 
-**Tests.** `TestCallersWithOtherListsShareTheSightOfALargeOne`. `TestCallersShareTheSightOfManySmallLists` is marked as expected to fail.
+**Tests.** `TestCallersWithOtherListsShareTheSightOfALargeOne` and `TestCallersShareTheSightOfManySmallLists`.
 
-**Cost.** Up to 32 MiB more in a shard process.
+**Cost.** Every search pays about 10 ns for each private file that its caller reads, [or more](sights.md#what-it-costs).

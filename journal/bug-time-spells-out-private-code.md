@@ -8,9 +8,9 @@ Letter by letter, a secret of 8 letters took 2,400 searches. A private path gave
 **Fix.** A request reads the index through a [sight](sights.md) of what its caller can read.
 
 **Tests.** `TestWorkTellsNothingOfAPrivateFile` builds two shards that differ in one private repository, and wants the same counted work, uncharged work too, from searches, exports and counts by a stranger and by a member.
-`TestASightIsBuiltInShortStepsThatAreKept` covers building. Three tests of whole answers ask again after an answer that is late and different, which private code could have caused as well as a stall.
+`TestPathsAreSievedInShortStepsThatAreKept` covers building. Three tests of whole answers ask again after an answer that is late and different, which private code could have caused as well as a stall.
 They now also bound the work that the cluster's slowest searches have counted.
 
-**Cost.** [Up to a tenth for a plain search](sights.md#what-it-costs), more with `lang:` for a caller who has much private code, and a slower first search for them.
+**Cost.** [That of sights](sights.md#what-it-costs).
 
 It was timed against 688d9fc with other fixes, in [the row for 11b91fa](cost-of-the-fixes.md).

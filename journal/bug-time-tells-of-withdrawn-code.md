@@ -1,22 +1,20 @@
 # A search's time tells of code that was once readable
 
-This is bounded, and not closed.
-
 **How it showed.** A public repository was made private. A guess at one of its paths then took a stranger 35 to 68 ms longer if it was right, with no end. The review of 688d9fc found it.
 
-**Cause.** A [sight](sights.md) goes by the events and partitions that are stored, and those of the public repository stay until they are merged. Nothing called for that merge:
+**Cause.** A [sight](sights.md) went by the events and partitions that were stored, and those of the public repository stay until they are merged. Nothing called for that merge:
 only tombstones did, and a change of readers writes none. The content stayed in a public partition too.
 
-**Fix.** An event that takes readers away counts as expiring, as a tombstone does. A segment with a doc in public sight that has no public location left counts as having dead bytes.
-So withdrawn code leaves a sight as soon as deleted code leaves the disk.
+**First fix.** An event that takes readers away counts as expiring, as a tombstone does, and so calls for a sweep. That bounded the leak, at up to four weeks. It stays, since it keeps sieves small.
 
-**What is open.** Until that sweep, the leak is whole, also for deleted files and for commits that a new reader may not see. To end it at once, a sight must leave out all that isn't live at the epoch. Two ways were worked through, and neither was built:
+Two ways to end it at once were then worked through and given up. Holes in the public ranges would rebuild a sieve of millions of paths with each push. Testing a list's entries would look each up in the runs.
 
-- Holes in the public ranges change with nearly every push. Each hole puts its chunk's other paths in a sieve, so a shard with a tenth of its locations dead would rebuild one of millions of paths several times a second.
-- Testing entries as a list is read hides a gram that only withdrawn code has. It doesn't hide a text of common grams, unless every block of the first list is looked up in the runs, at a hundred times the cost of decoding it.
+**Fix.** The shard [tracks what is live](sights.md#the-design) as it changes. An entry is then tested by one bit, and a hole only changes the mask over a sieve that never changes.
+The gap went from 70 ms to -46 µs, beside 50 µs between two wrong guesses. That also covers deleted files, changed readers, and files pushed after a caller's snapshot.
 
-**Tests.** `TestWorkTellsNothingOfWithdrawnFilesAfterTheSweep`. `TestWorkTellsNothingOfWithdrawnFilesAtOnce` is expected to fail.
+**What that missed.** A tester of sights found a gap of 2.5 ms for the withdrawn path of a file with over 48 locations. Three of the four walks over a blob's locations tested the query first, and whether the location was live afterwards. Now none shows a dead one to its filter.
 
-**Cost.** A shard whose only changes take readers away is now rewritten, at the pace of the sweep.
+**Tests.** `TestWorkTellsNothingOfWithdrawnFiles` withdraws a secret in seven ways, and compares counted work at once, after a restart, after a merge and after the sweep.
+`TestWorkTellsNothingOfFilesPushedAfterTheSnapshot`, and `TestNoWalkShowsItsFilterADeadLocation`.
 
-It was timed against 688d9fc with other fixes, in [the row for d2a30ab](cost-of-the-fixes.md).
+**Cost.** A shard whose only changes take readers away is rewritten, at the pace of the sweep. A public shard with any dead file is now read through sights too, [at their cost](sights.md#what-it-costs).

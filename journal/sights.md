@@ -24,37 +24,66 @@ One private file changed the work in these ways, each of which a query of 200 te
 
 The first three were reasoned about, and not built.
 
+## The first design, and why it went
+
+A sight went by what was stored: the public ranges of each run and segment, and a sorted list of the caller's own positions, docs and blocks, with a sieve of their paths.
+Requests built those, and a process kept them by run, segment and the caller's whole set of lists, in 272 MiB. That had two faults.
+
+- Callers [pushed each other out](bug-sights-were-rebuilt-for-each-colleague.md), and each merge of a small run started every caller again. In a profile of a shard process under pushes, building took 42% of the CPU of searches: half of that for sieves, and a third for finding docs.
+  We had guessed at allocations, and at entries left in the caches.
+- What is stored includes [what is dead](bug-time-tells-of-withdrawn-code.md).
+
+Both have one cause: what a sight needs was derived by readers, for one caller, from single parts. It is a property of the whole shard, and the same for everyone.
+
 ## The design
 
-- A **sight** of a run is its public tiers and the positions of the caller's reader lists. A sight of a segment is its public partitions, the docs promoted to public,
-  and the docs of those positions. Both are a few wide ranges and some loose numbers.
+- A shard derives `scan.Sights` for each version, from those of the version before. For a run they say which positions are dead. For a segment they have the docs with a live public location, and by reader list, the doc of each private position.
+  Only pairs of a new part and another are worked out. A merge does that before it takes the lock.
+- Sets are bitmaps in pages of 4,096, which a fork shares until it changes one. So a push copies a few pages.
+- What ended after the horizon is also listed by epoch. A request at an earlier epoch puts that back, and leaves out the private positions that came later.
+- A request forks the public sets, and adds its caller's lists. Nothing is kept for a caller, so none can cost another anything.
 - A posting list is narrowed once for a request and slot. One with nothing in sight is absent. So plans, passes and refinements never meet an unreadable candidate.
-- A chunk of the index of paths may mix readable paths with others. Only chunks that are all public are used. The other paths in sight go in a **sieve**,
-  which is a bit signature for each path, in memory.
-- Runs and segments are immutable, so sights are kept by those and by the caller's lists. A push makes only its own run's sight anew.
-- A sight is built in steps of about 0.1 ms. Between steps a request yields, and may stop at its deadline. The builder stays in the cache, and all requests that need it take turns at its steps.
-- A build of under 10 µs isn't kept, and a caller with no docs of their own in a segment shares a stranger's sight of it. At first all were kept. Under pushes that left 1.3 kB behind for each search, until the caches were full of runs that had long gone.
+- A list's size is exact up to 48 blocks in each of a few pieces of the segment. Beyond that it is estimated from where the 49th lies. Both go by what is in sight alone.
+  Its stored size, even rounded, would let a caller set a plan on an edge that one hidden block tips.
+- A chunk of the index of paths is used only while all its positions are public and live. Other paths are looked for in the run's **sieve**, a bit signature for each position. A request masks it with its sight, so one sieve serves everyone, at any epoch.
+  Its words of 64 positions are signed by the first request that needs them.
 - The catalog looks each of a query's names up once, and gives an unreadable repository the id of none.
 
-The prototype built a caller's sight in one piece, with a real index of their paths. That took 160 ms for 11,000 private repositories on a shard of 860 MB, couldn't be stopped, and was repeated by each request that came meanwhile.
+| Also considered, and not built | Why not |
+|---|---|
+| Keep each caller's joined bitmaps | Each push would end them, and a caller's cost would again depend on the others |
+| Keep the docs of each large list as a bitmap | A death in the list must then be undone for each request, or tracked for each list. It would spare a reader of a million files 10 ms |
+| Leave chunks with a dead path in the index, and test their candidates | Each term would still intersect its lists further for a right guess |
+| Sieve only the paths of repositories that are no longer public | It would leave the paths of deleted files in sight |
 
 ## What it costs
 
-Mean µs for 500 ordinary queries on that shard, with the prototype, on a shared machine where runs differ by 20%:
+All of these ran on a machine that others kept busy, where runs differ by 20% or more.
 
-| Caller | Plain | With `lang:go` |
-|---|---|---|
-| No token | 730 → 738 | 597 → 634 |
-| 450 private repositories | 874 → 928 | 638 → 795 |
-| 11,000 | 801 → 865 | 552 → 860 |
+| | 688d9fc | First design | Now |
+|---|---|---|---|
+| 60 colleagues, a million private files: shards' CPU for a search | 1 ms | 49 ms | 25 ms, before docs were added a word at a time |
+| One reader of 200,000 private files, an absent word | | | 2.3 ms, after that |
+| 16 tiny shards, 100 searches and 40 pushes a second: p50 | 4.4 ms | 7.0 ms | 6.8 ms |
+| The same: p99 | 19 ms | 37 ms | 26 ms |
+| The same: shards' CPU in 20 s | 19.8 s | 26.5 s | 24.5 s |
+| A still shard of 860 MB, no token: p50 of 300 ordinary queries | | 0.13 ms | 0.18 ms |
+| The same, with 450 private repositories | | 0.23 ms | 0.70 ms |
+| The same, with 300,000 private files in 45,000 lists | | 0.9 ms | 12 ms, before docs were added a word at a time |
+| Opening that shard | | 0.3 to 0.6 s | 0.7 to 1.0 s |
 
-A list is now opened to be counted. That wasn't measured on a shard that outgrows its cache. Sights take up to 272 MiB in a process.
+So a caller whose sights used to stay in the cache now pays more. In a profile of the small cluster, sights take about 40% of a search's time in a shard process, which is 0.45 ms. Keeping them up takes 3% of the process's CPU.
+The rest of the gap to 688d9fc's p50 wasn't traced.
+
+Each dead public path sends its chunk of 16 to the sieve until the run is merged. With 3% of a full shard's locations dead, that would be 40% of them, and the sieve would take 290 MB and a millisecond or two for each term.
+Those figures are calculated. No shard that outgrows its cache was measured.
 
 ## What remains
 
 | What | Gap |
 |---|---|
-| Code that the caller could once read stays in sight [until a sweep](bug-time-tells-of-withdrawn-code.md) | As before |
-| A gram that only private code has costs one look at its list, however often it is repeated. Distinct ones add up, which can confirm a long text that is already known | 0.3 µs a gram, or one read from disk |
-| A private copy of a public file lends it its extension and language | About 0.1 ms, in one shard |
+| [A repository that was made public while a push was pending](bug-time-tells-of-a-withheld-repository.md), if it is large or the caller has an earlier snapshot | Whole, until the push is searchable |
+| What the caller could read at a snapshot that they hold | Whole, until that expires |
+| [That a readable file has a copy under another extension](bug-time-tells-a-little-of-private-code.md) | About 0.1 ms, in one shard |
+| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block, by the code |
 | How much is stored | |

@@ -18,11 +18,8 @@ func (spans Spans) Each(epoch uint64, f Filter, visit func(Ref)) {
 // each reports whether the filter let it finish. Once many events have failed, it asks the indexes which of the rest may pass.
 func (s Span) each(epoch uint64, newer Spans, f Filter, visit func(Ref)) bool {
 	test := func(e Ref) Verdict {
-		if e.Word() == 0 {
-			return Reject
-		}
-		verdict := f.Test(e)
-		if verdict == Accept && e.governs(epoch, newer) {
+		verdict := judge(f, e, epoch, newer)
+		if verdict == Accept {
 			visit(e)
 		}
 		return verdict

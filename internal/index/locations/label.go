@@ -50,12 +50,14 @@ func ExtensionLabel(path []byte) (label Label, ok bool) {
 // WithExtension returns the positions whose path has a label.
 func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint32(label)) }
 
-// AppendLabels appends the labels of each of the blob's groups. They may repeat.
+// AppendLabels appends the labels of each of the blob's groups that has more than tombstones. They may repeat.
 func (spans Spans) AppendLabels(dst []Label) []Label {
 	for _, s := range spans {
 		for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
-			labels := e.Labels()
-			dst = append(dst, labels[:]...)
+			if e.group().flags&classified != 0 {
+				labels := e.Labels()
+				dst = append(dst, labels[:]...)
+			}
 		}
 	}
 	return dst

@@ -67,6 +67,11 @@ func (f *oneList) Test(e Ref) Verdict {
 	return Reject
 }
 
+func (f *oneList) Skip() Verdict {
+	f.tests++
+	return Reject
+}
+
 func (f *oneList) Narrow(c Remainder) segment.Iterator {
 	return new(c.With(ByReaders, f.list).Within(c.First, c.End))
 }
@@ -97,6 +102,37 @@ func TestManyLocationsAreNotAllTested(t *testing.T) {
 	}
 	require.Equal(t, repos-1, count)
 	require.Equal(t, repos, everyone.tests, "paging reads each location once")
+}
+
+// pathsTested rejects all, and records the paths that it was shown.
+type pathsTested struct {
+	Everything
+	paths []string
+}
+
+func (f *pathsTested) Test(e Ref) Verdict {
+	f.paths = append(f.paths, string(e.Path()))
+	return Reject
+}
+
+// Or a search's time would tell of a path that has been withdrawn.
+func TestNoWalkShowsItsFilterADeadLocation(t *testing.T) {
+	for _, copies := range []uint32{1, 2 * manyEvents} {
+		events := []Event{event("a secret", 1, access.Public(1, 0), 1)}
+		for repo := range copies {
+			events = append(events, event("copy", 2+repo, access.Public(1, 0), 1))
+		}
+		spans := Stack{mustBuild(t, events...), mustBuild(t, event("a secret", 1, 0, 2))}.Find(blob.Empty, nil)
+		for name, walk := range map[string]func(Filter){
+			"Best": func(f Filter) { spans.Best(2, f, 5, nil) },
+			"Page": func(f Filter) { spans.Page(2, f, Event{}, 5, nil) },
+			"Each": func(f Filter) { spans.Each(2, f, func(Ref) {}) },
+		} {
+			tested := new(pathsTested)
+			walk(tested)
+			require.Equal(t, []string{"copy"}, slices.Compact(tested.paths), "%s among %d copies", name, copies)
+		}
+	}
 }
 
 func TestMergeRefusesADamagedRun(t *testing.T) {

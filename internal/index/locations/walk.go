@@ -27,8 +27,10 @@ const (
 
 // Filter picks among the locations of one blob.
 type Filter interface {
-	// Test judges an event, which need not be live.
+	// Test judges a live location.
 	Test(Ref) Verdict
+	// Skip is told of an event that isn't live, and returns Reject or Stop. Nothing else of it may change the filter's work.
+	Skip() Verdict
 	// Narrow returns a superset of the remainder's positions that pass.
 	Narrow(Remainder) segment.Iterator
 }
@@ -66,8 +68,22 @@ type Everything struct{}
 // Test implements Filter.
 func (Everything) Test(Ref) Verdict { return Accept }
 
+// Skip implements Filter.
+func (Everything) Skip() Verdict { return Reject }
+
 // Narrow implements Filter.
 func (Everything) Narrow(c Remainder) segment.Iterator { return c.All() }
+
+// judge gives a filter's verdict on an event, given the blob's events in newer runs.
+func judge(f Filter, e Ref, epoch uint64, newer Spans) Verdict {
+	if e.Word() == 0 {
+		return Reject
+	}
+	if !e.governs(epoch, newer) {
+		return f.Skip()
+	}
+	return f.Test(e)
+}
 
 // HasMany reports whether the blob has too many events to test each.
 func (spans Spans) HasMany() bool { return slices.ContainsFunc(spans, Span.hasMany) }
@@ -172,14 +188,14 @@ func (s Span) walkMany(epoch uint64, newer Spans, f Filter, best *ranking) {
 		if !best.admits(e) {
 			return
 		}
-		switch verdict := f.Test(e); {
-		case verdict == Stop:
+		switch judge(f, e, epoch, newer) {
+		case Stop:
 			return
-		case verdict == Accept && e.governs(epoch, newer):
+		case Accept:
 			best.add(e)
 			position++
 			continue
-		case verdict == RejectPath:
+		case RejectPath:
 			position = s.run.SkipPath(position)
 		default:
 			position++
@@ -217,15 +233,10 @@ func (spans Spans) Page(epoch uint64, f Filter, after Event, limit int, buffer [
 	skips := make([]skipper, len(spans))
 	for m := newMerger(rest); len(m) > 0 && len(page) < limit; {
 		e, span := m[0].at, m[0].span
-		next, verdict := e.n+1, Reject
-		if e.Word() != 0 {
-			verdict = f.Test(e)
-		}
-		switch verdict {
+		next := e.n + 1
+		switch judge(f, e, epoch, spans[span+1:]) {
 		case Accept:
-			if e.governs(epoch, spans[span+1:]) {
-				page = append(page, e)
-			}
+			page = append(page, e)
 		case Stop:
 			return page
 		case RejectPath:

@@ -103,6 +103,14 @@ func (f *file) Test(at locations.Ref) locations.Verdict {
 	}
 }
 
+// Skip implements locations.Filter, for all that embed the request.
+func (r *request) Skip() locations.Verdict {
+	if !r.spend(costOfTest) {
+		return locations.Stop
+	}
+	return locations.Reject
+}
+
 func (f *file) admits(at locations.Ref) bool {
 	if f.audience == ranker {
 		return f.couldRead(at)
@@ -179,7 +187,7 @@ func (f *file) evalExact(at locations.Ref) query.Tri {
 func (f *file) Narrow(remainder locations.Remainder) segment.Iterator {
 	f.probe()
 	size := remainder.Size
-	kids := []segment.Iterator{remainder.All()}
+	kids := []segment.Iterator{f.seen(remainder.Run)}
 	if it := iterate(f.Root, func(term int) segment.Iterator {
 		if readsContent(f.Terms[term].Kind) && f.truth[term] != query.No {
 			return nil

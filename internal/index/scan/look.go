@@ -51,8 +51,8 @@ func (r *request) lookAt(s *shardView) {
 		lives := s.Sights.lives[i]
 		ownLists[i] = r.ownListsAmong(lives.Lists())
 		runSights[i] = lives.SightAt(run, r.view.ContentEpoch, ownLists[i], &r.scratch, r.scratch.Spend)
-		r.withhold(run, &runSights[i], contentSights)
 	}
+	r.withhold(runSights, contentSights)
 	for i, run := range s.Stack {
 		sight, lists := &runSights[i], ownLists[i]
 		for j := range contentSights {
@@ -63,8 +63,7 @@ func (r *request) lookAt(s *shardView) {
 		}
 	}
 	for i, in := range s.Contents {
-		// Labels can tell of what the caller can't read, even where all docs are in sight.
-		if contentSights[i].Len() < int(in.Len()) || len(r.labels) > 0 {
+		if contentSights[i].Len() < int(in.Len()) {
 			s.contentSights[i] = &contentSights[i]
 		}
 	}
@@ -91,23 +90,42 @@ func (r *request) ownListsAmong(lists *roaring.Bitmap) locations.List {
 	return roaring.And(own, lists).ToArray()
 }
 
-// withhold takes the view's withheld repositories out of the sight of a run, and out of public sights the docs that only those made public.
-func (r *request) withhold(run *locations.Run, sight *locations.Sight, public []segment.Sight) {
+// mostWithheld locations of public repositories are taken out of a request's sight of a shard, in about 2 ms.
+// A repository that has more stays in sight while it is withheld, since no search may wait for its size.
+const mostWithheld = 2000
+
+// withhold takes the view's withheld repositories out of the sights of the shard being read, before those have the caller's own docs.
+func (r *request) withhold(runSights []locations.Sight, public []segment.Sight) {
+	room := mostWithheld
 	for _, repo := range r.view.Withheld {
-		var last blob.ID
-		for _, position := range run.With(locations.ByRepo, repo) {
-			if !r.spend(costOfFind) {
-				return
+		if r.reading.Table.Word(repo, r.view.ContentEpoch).IsPublic() {
+			size := 0
+			for _, run := range r.reading.Stack {
+				size += len(run.With(locations.ByRepo, repo))
 			}
-			sight.Remove(run, position)
-			at := run.At(position)
-			if !at.Word().IsPublic() || at.Blob() == last {
+			if size > room {
 				continue
 			}
-			last = at.Blob()
-			if !r.isPublic(last) {
-				r.removeCopies(last, public)
-			}
+			room -= size
+		}
+		for i, run := range r.reading.Stack {
+			r.withholdIn(run, run.With(locations.ByRepo, repo), &runSights[i], public)
+		}
+	}
+}
+
+// withholdIn takes some positions out of a run's sight, and out of public sights the docs that only those made public.
+func (r *request) withholdIn(run *locations.Run, positions locations.List, sight *locations.Sight, public []segment.Sight) {
+	for _, position := range positions {
+		if !r.spend(costOfTest) {
+			return
+		}
+		if !sight.Has(position) {
+			continue
+		}
+		sight.Remove(run, position)
+		if at := run.At(position); at.Word().IsPublic() && !r.isPublic(at.Blob()) {
+			r.removeCopies(at.Blob(), public)
 		}
 	}
 }
@@ -122,6 +140,7 @@ func (r *request) removeCopies(id blob.ID, from []segment.Sight) {
 
 // isPublic reports whether a blob has a public location at the content epoch that isn't withheld.
 func (r *request) isPublic(id blob.ID) bool {
+	r.spend(costOfFind)
 	r.file.spans = r.reading.Stack.Find(id, r.file.spans)
 	r.refs = r.file.spans.OneOfBestTier(r.view.ContentEpoch, publicFilter{r}, r.refs)
 	return len(r.refs) > 0

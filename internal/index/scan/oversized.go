@@ -48,10 +48,10 @@ func (r *request) eachCrowded(visit func(locations.Ref)) {
 }
 
 // crowdedFilter is the locations.Filter of eachCrowded.
-type crowdedFilter struct {
-	*request
-	locations.Everything
-}
+type crowdedFilter struct{ *request }
+
+// Narrow implements locations.Filter.
+func (f crowdedFilter) Narrow(rest locations.Remainder) segment.Iterator { return f.seen(rest.Run) }
 
 // Test implements locations.Filter.
 func (f crowdedFilter) Test(at locations.Ref) locations.Verdict {

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,4 +89,17 @@ func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
 		}
 		w.settle(w.shards[0])
 	}
+}
+
+func TestRenamedFilesDoNotSlowASearchByTheirOldLanguage(t *testing.T) {
+	w, before, after := newWorld(t, 1), map[string]string{}, map[string]string{}
+	for i := range 1000 {
+		before[fmt.Sprint(i, ".js")] = fmt.Sprintln("alpha", i)
+		after[fmt.Sprint(i, ".js")], after[fmt.Sprint(i, ".py")] = deleted, fmt.Sprintln("alpha", i)
+	}
+	w.push(1, before)
+	w.settle(w.shards[0])
+	w.push(1, after)
+	require.Less(t, w.totalWork(w.now("content:absent lang:javascript"), scan.Run{})["a search"], 20*time.Microsecond)
+	require.Len(t, w.find("alpha lang:python", scan.Run{}), 1000)
 }

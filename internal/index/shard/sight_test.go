@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // secret is a repository that the caller can't read.
@@ -356,13 +357,35 @@ func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
 				w.pushMerged(s, word)
 				return w
 			}
-			assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View {
-				view := w.now(source)
-				view.Withheld = []uint32{guessed.repo, unguessed.repo}
-				return view
-			})
+			assertSameWork(t, with(guessed), with(unguessed), withholdingSecrets)
 		})
 	}
+}
+
+func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
+	knownbug.Expect(t, "while a large repository that has been made public is withheld, a search's time tells of its code")
+	right, wrong := largeAndPublic(t, guessed), largeAndPublic(t, unguessed)
+	assertSameWork(t, right, wrong, withholdingSecrets)
+}
+
+func TestALargeWithheldRepositoryDoesNotSlowOtherSearches(t *testing.T) {
+	t.Parallel()
+	w := largeAndPublic(t, guessed)
+	work := w.totalWork(withholdingSecrets(w, "absent"), scan.Run{})
+	require.Less(t, work["a search"], 2*w.totalWork(w.now("absent"), scan.Run{})["a search"])
+}
+
+func largeAndPublic(t *testing.T, s secret) *world {
+	w := newWorld(t, 1)
+	w.push(s.repo, numbered(3000, "large"))
+	w.pushMerged(s, public)
+	return w
+}
+
+func withholdingSecrets(w *world, source string) *wire.View {
+	view := w.now(source)
+	view.Withheld = []uint32{guessed.repo, unguessed.repo}
+	return view
 }
 
 // A caller can keep a snapshot for minutes, and with it their lists of that time.
@@ -457,6 +480,17 @@ func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
 			copies(w, s)
 			w.settle(w.shards[0])
 		},
+		"of many files": func(w *world, s secret) {
+			w.pushReadable()
+			files, renamed := babbledFiles(rand.New(rand.NewPCG(3, 3)), 300), map[string]string{}
+			for path, text := range files {
+				renamed[path+"."+s.word] = text
+			}
+			w.push(5, files)
+			w.settle(w.shards[0])
+			copies(w, s)
+			w.push(s.repo, renamed)
+		},
 		"pushed after the merge, where all content is public": func(w *world, s secret) {
 			w.push(1, babbledFiles(rand.New(rand.NewPCG(3, 3)), 1000))
 			w.settle(w.shards[0])
@@ -472,6 +506,20 @@ func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
 			require.Equal(t, []string{"3:a.rs"}, right.find("common lang:rust", member(guessed.list)))
 		})
 	}
+}
+
+func TestWorkTellsNothingOfWhetherAPrivateCopyHasAnotherExtension(t *testing.T) {
+	knownbug.Expect(t, "a search's time tells that a file has a copy under some other extension, though the caller can't read that")
+	with := func(path string) *world {
+		w, copied := newWorld(t, 1), babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
+		w.pushReadable()
+		w.push(1, map[string]string{"copied.go": copied})
+		w.setWord(guessed.repo, access.Private(guessed.list))
+		w.push(guessed.repo, map[string]string{path: copied})
+		w.settle(w.shards[0])
+		return w
+	}
+	assertSameWork(t, with("a.py"), with("a.go"), (*world).now)
 }
 
 func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
