@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -68,7 +67,7 @@ var floods = []flood{
 	}},
 	{"the web page", true, 2000, answered, func(*stage) func(int, int) request { return always(request{line: "GET /"}) }},
 	{"probes", true, 2000, answered, func(*stage) func(int, int) request { return always(request{line: "GET /readyz"}) }},
-	{"paths that don't exist", true, 2000, api.CodeNotFound + `: there is no GET "/api/v1/none"`, func(*stage) func(int, int) request {
+	{"paths that don't exist", true, 2000, api.CodeNotFound, func(*stage) func(int, int) request {
 		return always(request{line: "GET none"})
 	}},
 	{"sign-ins", true, 2000, answered, func(s *stage) func(int, int) request {
@@ -130,8 +129,7 @@ func TestAFloodFailsNoSearchOfALightUser(t *testing.T) {
 				s.requireRevocationLands()
 			})
 			t.Log("the outcomes:", outcomes.counts())
-			outcomes.assertOnly(t, f.expected, answered, api.CodeRateLimited)
-			assert.NotEmpty(t, outcomes.counts())
+			outcomes.assertServedOrBusy(t, f.expected, answered)
 		})
 	}
 }

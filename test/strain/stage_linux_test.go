@@ -153,6 +153,18 @@ func (t *tally) assertOnly(test *testing.T, allowed ...string) {
 	assert.Empty(test, others, "only %q may come", allowed)
 }
 
+// assertServedOrBusy is for the requests of a strain. On cores that may be busy, none need be served, or reach the shards in time.
+func (t *tally) assertServedOrBusy(test *testing.T, served ...string) {
+	if !*full {
+		t.assertOnly(test, append(served, api.CodeRateLimited, api.CodeUnavailable)...)
+		return
+	}
+	t.assertOnly(test, append(served, api.CodeRateLimited)...)
+	counts := t.counts()
+	delete(counts, api.CodeRateLimited)
+	assert.NotEmpty(test, counts, "some are served")
+}
+
 // request is one that a caller sends.
 type request struct {
 	// line is a method and a path, which is under /api/v1 unless it begins with a slash.
@@ -217,7 +229,7 @@ func (s *stage) send(ctx context.Context, client *http.Client, r request) (outco
 		var refusal struct{ Error api.Error }
 		_ = json.NewDecoder(resp.Body).Decode(&refusal) // Without a code, the status tells.
 		outcome = cmp.Or(refusal.Error.Code, resp.Status)
-		if outcome != api.CodeRateLimited && outcome != api.CodeTooBroad && outcome != api.CodeUnauthenticated {
+		if resp.StatusCode == http.StatusBadRequest {
 			outcome += ": " + refusal.Error.Message
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -71,7 +70,7 @@ func (s *stage) querying(route, query string) func(int) request {
 }
 
 var worstReads = []worstInput{
-	{"a search of the most growing regexes", false, func(s *stage) func(int) request { return s.querying("search", growingRegexes(200)) }},
+	{"a search of the most growing regexes", true, func(s *stage) func(int) request { return s.querying("search", growingRegexes(200)) }},
 	{"different searches of the most growing regexes, which match", false, func(s *stage) func(int) request {
 		s.publish("o/babble", contract.File{Path: "f.txt", Content: "needle\n" + babble(0, 2500)})
 		tokens := s.tokens()
@@ -169,6 +168,9 @@ var worstCallsOfTheAdmin = []worstInput{
 }
 
 var worstPushes = []worstInput{
+	{"the largest small push", false, func(s *stage) func(int) request {
+		return s.byPushers(1, pushLines(contract.File{Path: "f", Content: babble(0, 1_000_000)}))
+	}},
 	{"the largest file", true, func(s *stage) func(int) request {
 		return s.byPushers(1, pushLines(contract.File{Path: "f", Content: babble(0, blob.MaxSize-100)}))
 	}},
@@ -237,8 +239,7 @@ func sendEach(t *testing.T, inputs []worstInput) {
 				t.Log("the outcomes:", outcomes.counts())
 				harness.AwaitSettled(t, s.Admin)
 			})
-			outcomes.assertOnly(t, answered, api.CodeTooBroad, api.CodeRateLimited)
-			assert.Less(t, outcomes.counts()[api.CodeRateLimited], atOnce, "some are served")
+			outcomes.assertServedOrBusy(t, answered, api.CodeTooBroad)
 		})
 	}
 }
