@@ -47,11 +47,12 @@ func pace(last reading) {
 // operatorsLimit is GOMEMLIMIT.
 var operatorsLimit = debug.SetMemoryLimit(-1)
 
-// setPace also sets a limit, at twice the room. If the next call comes a collection late, a percentage that suits a small
+// setPace also sets a limit, at half as much room again. If the next call comes a collection late, a percentage that suits a small
 // heap would otherwise multiply one that a burst has made large. And the holes that huge buffers leave go back to the system.
 func setPace(live, perSecond uint64) {
 	debug.SetGCPercent(percent(live, perSecond))
-	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+2*max(maxBytes, live*minPercent/100))))
+	room := max(maxBytes, live*minPercent/100)
+	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+room*3/2)))
 }
 
 // besidesHeap returns the memory that counts toward the runtime's limit, and has no room for objects.

@@ -78,8 +78,15 @@ func (b *Builder) EncodingMemory() int {
 	return largest + b.compressedSize()
 }
 
-// compressedSize is a guess. Source code shrinks to about a third.
-func (b *Builder) compressedSize() int { return b.size * 2 / 5 }
+// compressedSize is a guess. Source code shrinks to about a third. A huge file may
+// not shrink at all, and a buffer that grew to its size step by step would take three times that.
+func (b *Builder) compressedSize() int {
+	const huge = 48 << 20
+	if b.size > huge {
+		return b.size + b.size/128
+	}
+	return b.size * 2 / 5
+}
 
 // Shards lists, in order, the shards that have a slice.
 func (b *Builder) Shards() []uint32 { return slices.Sorted(maps.Keys(b.slices)) }
