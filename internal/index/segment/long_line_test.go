@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,10 @@ import (
 
 func TestAMergeHoldsNoLongLineWhole(t *testing.T) {
 	const lineBytes = 6 << 20
+	// What the pools must allocate varies with collections, and with the threads that use them. So
+	// each merge begins with empty pools, and runs on one thread with no collection.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	random := rand.NewChaCha8([32]byte{})
 	allocatedToMerge := func(lines, size int) int {
 		var docs []Doc
@@ -25,6 +30,8 @@ func TestAMergeHoldsNoLongLineWhole(t *testing.T) {
 			inputs, order = append(inputs, write(t, docs[i:])), append(order, Source{Segment: i})
 		}
 		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.GC() // A pool keeps its items through one collection.
 		runtime.ReadMemStats(&before)
 		merged, err := Merge(t.Context(), tempPath(t), inputs, order)
 		runtime.ReadMemStats(&after)
