@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // replace accepts a push that replaces all of o/r, and returns its seq.
@@ -174,6 +175,23 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	require.True(t, api.HasCode(nextPage("u", "word"), api.CodeSnapshotExpired))
 	require.NoError(t, nextPage("u", "word -repo:o/r"))
 	require.NoError(t, nextPage("stranger", "word"))
+}
+
+func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
+	knownbug.Expect(t, "a cursor gets 410 before its time if a repository that ranked its results loses data")
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
+	h.publish(lost.Seq)
+	first := h.begin("u", "word", 0)
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}})
+
+	parsed, err := query.Parse("word")
+	require.NoError(t, err)
+	h.view(func(v *View) {
+		_, err = v.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
+	})
+	require.NoError(t, err)
 }
 
 func TestShardsThatMayHaveReadALostBundleAreAskedForCheckpoints(t *testing.T) {

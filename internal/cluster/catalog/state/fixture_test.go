@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -23,6 +24,7 @@ func useNewestFormat(h *history) {
 	const marker = 7
 	second := uint64(time.Second.Microseconds())
 	h.write(&wire.Batch{StoreMarker: &wire.StoreMarker{Id: marker, Copies: []string{h.newObject("marker")}}, ElapsedUs: second, Deaf: true})
+	h.write(&wire.Batch{Ailing: true, Archived: h.newObject("archive")})
 
 	// An owner whose id is freed, and a 404.
 	deletion := func(name string) *wire.Command {
@@ -53,14 +55,14 @@ func useNewestFormat(h *history) {
 	// A repository that loses a push, takes another and is refilled, and one that still keeps its bundle.
 	h.write(&wire.Batch{}, setPublic("four/healed"), setPublic("four/damaged"))
 	for _, name := range []string{"four/healed", "four/damaged"} {
-		lost := h.pushBundle(name, &wire.Commit{Id: "c1"})
+		lost := h.pushBundle(name, &wire.Commit{Id: "c1", Overlength: 100})
 		h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}, Publish: []uint64{lost.Seq}})
 		h.publish(h.pushBundle(name, &wire.Commit{Id: "c2"}).Seq)
 	}
 	h.publish(h.pushBundle("four/healed", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
 
 	// A report of an entry that the log does have changes nothing.
-	report := &wire.ReportLostEntry{Epoch: h.Meta().Epoch, Hash: shortHash(h.Meta())}
+	report := &wire.ReportLostEntry{Epoch: h.Meta().Epoch, Hash: shortHash(h.Meta()), Writer: archive.WriterOf(h.Meta().Leader)}
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: report}},
 		&wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{User: "gil"}}})
 }

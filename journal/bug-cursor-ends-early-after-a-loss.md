@@ -1,0 +1,13 @@
+# A cursor ends early when data is lost
+
+**Found by** a tester of the core.
+
+**How it showed.** A cursor got 410 after a second, though it is promised 5 minutes, because a repository in its scope had lost data.
+
+**Cause.** A file's rank goes by its best location. If shards have dropped that, the file comes again later in the order. The fix for those repeats ends the cursor in their place.
+
+**Fix.** None: **this is still open.** The first fix kept ranking by the damaged repository, which works only while shards still have its locations, and it still serves that case. Once they are gone, the cursor would have to carry every file that it has given. A 410 is better than a wrong page.
+
+**Tests.** `TestACursorOutlastsALossOfWhatRankedIt` is marked as a known bug.
+
+**Cost.** None.
