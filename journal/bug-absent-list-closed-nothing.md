@@ -6,7 +6,7 @@
 
 **Cause.** An absent path failed while the arguments were read, before the step that closes remotes for a mirror that can't start.
 
-**Fix.** It is a source that can't be read, like a list with a bad line. And that step now follows every failure of the start.
+**Fix.** It is a source that can't be read, like a list with a bad line, also if its path has `@` or `:`. And that step now follows every failure of the start.
 
 **Tests.** `TestWhatClosesTurnsPrivateWhileAListIsAbsent`, `TestWhatClosesTurnsPrivateWhileARecordIsDamaged`.
 

@@ -7,9 +7,10 @@
 **Cause.** A renamed repository was found only in the server's whole list, which such a token can't read, and only before the first attempt.
 
 **Fix.** Before a push creates a repository, it asks for the [former names](former-names.md) that it may have had, and follows one whose repository still has its source.
-If that has moved to an owner that the token lacks, the push is refused, and isn't told the name. A `--repo` that differs from `spur.repo` is still taken as it stands.
+If that has moved to an owner that the token lacks, the push is refused, and isn't told the name. A `--repo` that is typed is still taken as it stands; the hook marks its own with `SPUR_HOOK`, and so must be saved again.
+A tester of mirroring found that `spur.repo` at first carried its right to take over to the renamed repository, so that a new one at the old path replaced it. A followed rename now needs the usual proof.
 The random test then found that sync, after a deletion or a restore, made a folder's repository again under the admin's name, of which the hook could find no trace. It now takes the name that its path gives.
 
 **Tests.** `TestWhatIsMadeAgainHasANameThatItsHookFinds`, `TestAHookFindsItsRepositoryAfterARename`, `TestOnlyTheHooksConfiguredNameFollowsARename`, `TestARenameDuringAnUploadIsFollowed`, `TestFormerNames`.
 
-**Cost.** A row in the catalog for each rename of a repository with a source. A folder's first push makes two more requests for each level of its path, and a push with `--repo` reads git's settings. Renames from before this release left no row.
+**Cost.** A row in the catalog for each rename of a repository with a source. A folder's first push makes two more requests for each level of its path. Renames from before this release left no row.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -54,6 +55,11 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		return err
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
+	for _, source := range found.Sources {
+		if p.public && source.IsNested {
+			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, which lies inside another repository. To open it, give its path.\n", source.Path)
+		}
+	}
 	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	var status error
 	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
@@ -83,6 +89,7 @@ func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string) 
 		return gitpush.Found{}, err
 	}
 	source.NameAs(p.repo)
+	source.IsHooks = os.Getenv("SPUR_HOOK") != ""
 	return gitpush.Found{Sources: []*gitpush.Source{source}}, nil
 }
 

@@ -70,25 +70,32 @@ func plainFolders(paths []string) (plain []*Source) {
 	return plain
 }
 
-// survey divides folders into sources. What the server has from a folder stays one source, whatever comes and goes in and around it.
-// Otherwise its repository would go stale, and its files would be pushed under other names, with other settings.
+// survey divides folders into sources. What the server has from a folder stays a source, whatever comes and goes in and around it.
+// Otherwise its repository would go stale unsaid, and its files would be pushed under other names, with other settings.
 type survey struct {
 	// folders are the places that the server has as plain folders, and repos those that it has as git repositories.
 	folders, repos map[string]bool
+	// beside are those of the folders that were pushed without the repositories under them.
+	beside map[string]bool
 	// split are the paths of the folders that have held repositories. One isn't taken whole while they are away.
 	split map[string]bool
+	// whole is set by a follower, and has the paths of the folders that it goes on following though they hold repositories.
+	whole map[string]bool
 	// nested remembers the repositories inside each work tree, by its path.
 	nested map[string][]string
 }
 
 func newSurvey() *survey {
-	return &survey{folders: map[string]bool{}, repos: map[string]bool{}, split: map[string]bool{}, nested: map[string][]string{}}
+	return &survey{
+		folders: map[string]bool{}, repos: map[string]bool{}, beside: map[string]bool{},
+		split: map[string]bool{}, nested: map[string][]string{},
+	}
 }
 
 // note takes in the server's repository of a place.
 func (s *survey) note(place string, repo *api.Repo) {
 	if isOfFolder(repo) {
-		s.folders[place] = true
+		s.folders[place], s.beside[place] = true, strings.HasSuffix(repo.AcknowledgedCommit, besideSuffix)
 	} else if LastCommit(repo) != "" {
 		s.repos[place] = true
 	}
@@ -132,11 +139,13 @@ func (s *survey) wasRepo(path string) bool {
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	var found Found
+	roots := map[string]bool{}
 	for _, path := range paths {
 		root, err := Open(path)
 		if err != nil {
 			return Found{}, err
 		}
+		roots[root.Path] = true
 		if root.IsGit() || s.wasRepo(root.Path) {
 			found.Sources = append(found.Sources, root)
 			continue
@@ -148,16 +157,23 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		inside = s.divide(root.Path, inside)
 		for _, repo := range inside.repos {
 			found.workTrees = append(found.workTrees, s.withNested(ctx, repo)...)
-			found.Sources = append(found.Sources, openUnder(root.Path, s.withNested(ctx, repo))...)
+			for _, source := range openUnder(root.Path, s.withNested(ctx, repo)) {
+				source.IsNested = source.Path != repo
+				found.Sources = append(found.Sources, source)
+			}
 		}
 		for _, source := range openUnder(root.Path, inside.folders) {
 			if plain, isPlain := source.tree.(*folder); isPlain {
 				plain.apart = slices.DeleteFunc(slices.Clone(inside.repos), func(repo string) bool { return !isUnder(repo, source.Path) })
 			}
+			source.isDivided = slices.Contains(inside.divided, source.Path)
 			found.Sources = append(found.Sources, source)
 		}
 		found.Loose = append(found.Loose, inside.loose...)
 		found.hidden = append(found.hidden, inside.hidden...)
+	}
+	for _, source := range found.Sources {
+		source.IsNested = source.IsNested && !roots[source.Path]
 	}
 	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
 	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
@@ -188,6 +204,8 @@ func openUnder(root string, paths []string) (sources []*Source) {
 type contents struct {
 	// repos are the paths of its git repositories, at any depth, and folders of the plain folders that are sources.
 	repos, folders []string
+	// divided are those of the folders whose repositories can't follow them, since they are now divided.
+	divided []string
 	// loose and hidden are the files and hidden folders that belong to no source.
 	loose, hidden []string
 	empty         bool
@@ -232,16 +250,47 @@ func (s *survey) searchFolder(path string) contents {
 func (c *contents) add(more contents) {
 	c.repos, c.folders = append(c.repos, more.repos...), append(c.folders, more.folders...)
 	c.loose, c.hidden = append(c.loose, more.loose...), append(c.hidden, more.hidden...)
+	c.divided = append(c.divided, more.divided...)
 }
 
 // divide decides whether a plain folder is one source. If so, the folders under it are sources too only if the server has them.
 func (s *survey) divide(dir string, inside contents) contents {
-	if (len(inside.repos) > 0 || s.split[dir]) && !s.hasFolder(dir) {
+	holdsRepos, isKnown := len(inside.repos) > 0, s.hasFolder(dir)
+	switch {
+	case !isKnown && (holdsRepos || s.split[dir]):
 		s.split[dir] = true
+		return inside
+	case holdsRepos && !s.staysWhole(dir):
+		inside.folders, inside.divided = append(inside.folders, dir), append(inside.divided, dir)
 		return inside
 	}
 	known := slices.DeleteFunc(inside.folders, func(path string) bool { return !s.hasFolder(path) })
-	return contents{repos: inside.repos, folders: append(known, dir)}
+	whole := contents{repos: inside.repos, folders: append(known, dir), divided: inside.divided}
+	if holdsRepos {
+		whole.hidden = inside.hidden
+	}
+	return whole
+}
+
+// staysWhole is for a folder that the server has, and that holds repositories. If the server has any from under it, its own
+// may have been stale for long, and must not get what was added since in the belief that it would be left out.
+func (s *survey) staysWhole(dir string) bool {
+	place := LocalPlace(dir)
+	if s.beside[place] || s.whole[dir] {
+		return true
+	}
+	if s.whole == nil {
+		return false // It may also have been pushed with --repo, and with those repositories.
+	}
+	for _, places := range []map[string]bool{s.folders, s.repos} {
+		for other := range places {
+			if isUnder(other, place) {
+				return false
+			}
+		}
+	}
+	s.whole[dir] = true
+	return true
 }
 
 func isRepo(path string) bool {

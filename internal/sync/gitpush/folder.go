@@ -31,6 +31,8 @@ const (
 	restlessFor = time.Minute
 	// folderPrefix begins the commit of a plain folder.
 	folderPrefix = "folder-"
+	// besideSuffix ends it if the repositories under the folder were left out.
+	besideSuffix = "+beside"
 	// sampleFiles is how many paths are looked up to tell whether a repository came from a folder.
 	sampleFiles = 16
 )
@@ -94,7 +96,11 @@ func (f *folder) head(ctx context.Context) (string, error) {
 			fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
 		}
 	}
-	return fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil)), nil
+	commit := fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil))
+	if len(f.apart) > 0 {
+		commit += besideSuffix
+	}
+	return commit, nil
 }
 
 // list returns the files that no .gitignore leaves out, be it in the folder or above it.
@@ -164,7 +170,7 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return nil
 		case err != nil:
 			return err
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || slices.Contains(f.apart, filepath.Join(f.root, relative))):
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || f.isApart(relative)):
 			return fs.SkipDir
 		case relative == ".":
 			return rules.enter(ctx, root)
@@ -183,6 +189,12 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 		return nil
 	})
 	return entries, err
+}
+
+// isApart reports a folder under it that is no part of it. Once any repository is apart, so is one in a hidden folder.
+func (f *folder) isApart(relative string) bool {
+	path := filepath.Join(f.root, relative)
+	return len(f.apart) > 0 && (isRepo(path) || slices.Contains(f.apart, path))
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin

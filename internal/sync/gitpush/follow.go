@@ -79,6 +79,7 @@ type followed struct {
 
 func (f *follower) start(ctx context.Context) error {
 	f.known, f.survey = map[string]*followed{}, newSurvey()
+	f.survey.whole = map[string]bool{}
 	f.compare(ctx)
 	for _, source := range plainFolders(f.Paths) {
 		_ = f.survey.askByName(ctx, f.Client, source) // If the server is away, the push says so.
@@ -153,7 +154,7 @@ func (f *follower) compare(ctx context.Context) {
 		byName[strings.ToLower(repo.Name)] = repo
 		fresh.note(ParseOrigin(repo.Source).Place, &repo)
 	}
-	fresh.split = f.survey.split
+	fresh.split, fresh.whole = f.survey.split, f.survey.whole
 	f.survey = fresh
 	for _, state := range f.known {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
@@ -182,7 +183,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 
 // isReadAs reports whether two sources at one path would give the same files.
 func (s *Source) isReadAs(other *Source) bool {
-	if s.Origin != other.Origin || s.IsGit() != other.IsGit() {
+	if s.Origin != other.Origin || s.IsGit() != other.IsGit() || s.isDivided != other.isDivided {
 		return false
 	}
 	return s.IsGit() || slices.Equal(s.tree.(*folder).apart, other.tree.(*folder).apart)

@@ -46,6 +46,7 @@ func TestAPlainFolderIsStillFollowedOnceItHoldsARepository(t *testing.T) {
 	app := pushtest.Folder(t, filepath.Join(t.TempDir(), "home/app"), want)
 	look := startFollower(t, s, app.Path)
 	pushtest.Init(t, app.Join("deps/zlib")).Commit(pushtest.Files{"z.c": "its own"})
+	pushtest.Init(t, app.Join(".cache/x")).Commit(pushtest.Files{"x.c": "left out"})
 	want["main.c"] = "newer"
 	app.Write(want)
 	look()
@@ -125,4 +126,14 @@ func TestAFollowedWorkTreeThatLosesItsGitFolderIsPushedUnderNoOtherName(t *testi
 		require.NoError(t, err)
 		require.Equal(t, pushtest.Files{"a": "1"}, s.Files(indexed.Name))
 	}
+}
+
+func TestAFolderThatAnEarlierReleaseDividedIsNotTakenWholeAgain(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
+	startFollower(t, s, src.Path)
+	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
+	startFollower(t, s, src.Join("tool"))
+	src.Write(pushtest.Files{".env": "secret"})
+	startFollower(t, s, src.Path)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
 }

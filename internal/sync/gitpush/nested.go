@@ -3,6 +3,7 @@ package gitpush
 import (
 	"context"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,12 +19,19 @@ func (s *survey) withNested(ctx context.Context, path string) []string {
 	}
 	all := []string{path}
 	for _, inner := range untrackedRepos(ctx, path) {
-		if !strings.Contains("/"+filepath.Dir(inner)+"/", "/.") || filepath.Dir(inner) == "." {
+		isInHidden := filepath.Dir(inner) != "." && strings.Contains("/"+filepath.Dir(inner), "/.")
+		if !isInHidden && !isLinked(filepath.Join(path, inner)) {
 			all = append(all, s.withNested(ctx, filepath.Join(path, inner))...)
 		}
 	}
 	s.nested[path] = all
 	return all
+}
+
+// isLinked reports a work tree whose git directory is elsewhere: a submodule that another branch has, or a second checkout.
+func isLinked(workTree string) bool {
+	info, err := os.Lstat(filepath.Join(workTree, ".git"))
+	return err == nil && info.Mode().IsRegular()
 }
 
 // untrackedRepos returns the repositories inside a work tree that git neither tracks nor ignores, by their paths from there.
@@ -76,7 +84,7 @@ func (f *Found) repoUnder(ctx context.Context, folders []string) (first string) 
 		switch {
 		case first != "" || ctx.Err() != nil:
 			return fs.SkipAll
-		case entry == nil || !entry.IsDir() || !isRepo(path):
+		case entry == nil || !entry.IsDir() || !isRepo(path) || isLinked(path):
 			return nil // What can't be read can't be pushed either.
 		case !slices.ContainsFunc(f.Sources, func(s *Source) bool { return s.Path == path }):
 			first = path

@@ -80,19 +80,10 @@ func (p *pusher) takeName(own []string) error {
 		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(own, " and of "))
 	}
 	if len(own) == 1 {
-		p.source.Name = own[0]
+		// No one has given this name, so the source must prove that it is still the same.
+		p.source.Name, p.source.TakeOver = own[0], false
 	}
 	return nil
-}
-
-// hasConfiguredName reports a name that comes from the hook's spur.repo. That was set once, where a --repo that is typed is meant now.
-func (s *Source) hasConfiguredName(ctx context.Context) bool {
-	local, isGit := s.tree.(gitTree)
-	if !isGit {
-		return false
-	}
-	configured, _ := local.repo.Run(ctx, "config", "spur.repo") // It fails if there is none.
-	return configured == s.Name
 }
 
 // lookup returns the source's repository, or nil. It may have been renamed since it was located, as during an upload.

@@ -136,8 +136,11 @@ func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or
 
 // Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
+	if source.IsNested && options.publishes() {
+		options.Public = nil
+	}
 	p := pusher{client: c, source: source, options: options}
-	p.isNamedNow = source.TakeOver && !source.hasConfiguredName(ctx)
+	p.isNamedNow = source.TakeOver && !source.IsHooks
 	if options.Base != nil {
 		return p.push(ctx)
 	}
@@ -164,6 +167,10 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 		if _, err := p.source.SetPublic(ctx, p.client, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
+	}
+	if p.source.isDivided {
+		return Result{}, api.Errorf(api.CodeOtherSource, "To replace them with all of the folder's files, give its name with --repo. If it is no longer wanted, use 'spur repo delete'.",
+			"%s keeps its old files, since %s now holds git repositories, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
 	}
 	result, err := p.pushLatest(ctx)
 	if err == nil && !p.unproved {

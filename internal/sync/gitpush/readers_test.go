@@ -225,16 +225,26 @@ func TestAHookFindsItsRepositoryAfterARename(t *testing.T) {
 func TestOnlyTheHooksConfiguredNameFollowsARename(t *testing.T) {
 	s, repo := pushed(t)
 	s.PushOnly = true
+	hook := func() error {
+		source, err := gitpush.Open(repo.Path)
+		require.NoError(t, err)
+		source.NameAs("o/r")
+		source.IsHooks = true
+		_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+		return err
+	}
 	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
-	repo.Git("config", "spur.repo", "o/r")
 	repo.Commit(files{"a": "2"})
-	push(t, s, "o/r", repo.Path)
-	require.Equal(t, files{"a": "2"}, s.Files("o/renamed"))
+	require.NoError(t, hook())
 	require.Nil(t, s.Files("o/r"))
 
-	repo.Git("config", "--unset", "spur.repo")
+	require.NoError(t, os.RemoveAll(repo.Path))
+	pushtest.Init(t, repo.Path).Commit(files{"secret": "3"})
+	require.ErrorContains(t, hook(), "another repository")
 	push(t, s, "o/r", repo.Path)
-	require.Equal(t, files{"a": "2"}, s.Files("o/r"))
+	require.NoError(t, hook())
+	require.Equal(t, files{"secret": "3"}, s.Files("o/r"))
+	require.Equal(t, files{"a": "2"}, s.Files("o/renamed"))
 }
 
 func TestARenameDuringAnUploadIsFollowed(t *testing.T) {

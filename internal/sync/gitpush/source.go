@@ -19,6 +19,12 @@ type Source struct {
 	Path string
 	// WebURL links to its files on the code host. If it is empty, the remote named origin tells.
 	WebURL api.WebURL
+	// IsNested says that it was found inside another's work tree. It may once have been a private submodule, so --public doesn't apply.
+	IsNested bool
+	// IsHooks says that its name comes from a hook's settings. That was given once, where a --repo that is typed is meant now.
+	IsHooks bool
+	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push is refused.
+	isDivided bool
 	// Branch is set for a clone, and is the remote's that it holds.
 	Branch *git.Branch
 	tree   tree

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
@@ -79,26 +80,48 @@ func TestARepositoryInAHiddenOrIgnoredFolderIsNamed(t *testing.T) {
 
 func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
 	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	api := pushtest.Init(t, src.Join("acme/api"))
-	api.Commit(files{"conf/a": "1"})
+	repo := pushtest.Init(t, src.Join("acme/api"))
+	repo.Commit(files{"conf/a": "1"})
 	require.Equal(t, []string{"acme/api"}, pushUnnamed(t, s, src.Path))
-	api.Write(files{"conf/untracked": "secret"})
-	require.NoError(t, os.RemoveAll(api.Join(".git")))
+	repo.Write(files{"conf/untracked": "secret"})
+	require.NoError(t, os.RemoveAll(repo.Join(".git")))
 	require.Equal(t, refused, pushUnnamed(t, s, src.Path), "as a part of the folder above")
 
-	pushtest.Init(t, api.Join("dependency"))
-	require.Equal(t, refused, pushUnnamed(t, s, api.Path), "as the folders below")
+	pushtest.Init(t, repo.Join("dependency"))
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "as the folders below")
 }
 
-func TestAPlainFolderKeepsItsRepositoryOnceItHoldsAGitOne(t *testing.T) {
+func TestAPlainFoldersRepositoryIsNotPassedOverOnceItHoldsAGitOne(t *testing.T) {
 	for _, pushOnly := range []bool{false, true} {
-		s, notes := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/notes"), files{"a": "1", "sub/b": "2"})
-		s.PushOnly = pushOnly
+		s, notes := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/notes"), files{"a": "1"})
 		pushUnnamed(t, s, notes.Path)
+		s.Patch("me/notes", api.RepoPatch{Public: new(true)})
+		s.PushOnly = pushOnly
 		pushtest.Init(t, notes.Join("deps/zlib")).Commit(files{"z": "3"})
-		notes.Write(files{"a": "new"})
-		require.Equal(t, []string{"me/notes", "deps/zlib"}, pushUnnamed(t, s, notes.Path))
-		require.Equal(t, files{"a": "new", "sub/b": "2"}, s.Files("me/notes"))
+		notes.Write(files{".env": "secret"})
+		require.Equal(t, []string{"refused", "deps/zlib"}, pushUnnamed(t, s, notes.Path))
+		require.Equal(t, files{"a": "1"}, s.Files("me/notes"))
+
+		found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{notes.Path})
+		require.NoError(t, err)
+		_, err = gitpush.Push(t.Context(), s.Client, found.Sources[0], gitpush.Options{Public: new(false)})
+		require.ErrorContains(t, err, "keeps its old files")
+		require.False(t, s.Repo("me/notes").Public)
+	}
+}
+
+func TestWhatLiesInsideAWorkTreeIsNotPublishedWithIt(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	outer := pushtest.Init(t, src.Join("outer"))
+	outer.Commit(files{"a": "1"})
+	outer.Git("worktree", "add", "linked")
+	pushtest.Init(t, outer.Join("inner")).Commit(files{"b": "2"})
+	names, found := discover(t, src.Path)
+	require.Equal(t, []string{"src/outer", "outer/inner"}, names)
+	for _, source := range found.Sources {
+		_, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Public: new(true)})
+		require.NoError(t, err)
+		require.Equal(t, source.Name == "src/outer", s.Repo(source.Name).Public)
 	}
 }
 

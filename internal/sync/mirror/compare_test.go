@@ -376,8 +376,12 @@ func TestNothingStartsPublicInAPassThatCouldNotCompare(t *testing.T) {
 }
 
 func TestWhatClosesTurnsPrivateWhileAListIsAbsent(t *testing.T) {
-	w := withTwo(t)
-	require.NoError(t, os.Remove(w.home.Join("urls")))
+	w := newWorld(t)
+	w.repo("o/stays", files{"a": "1"})
+	w.home.Write(files{"ann@corp": w.url + "/o/stays"})
+	w.config.Sources, w.config.Public = []string{w.home.Join("ann@corp")}, true
+	w.pass()
+	require.NoError(t, os.Remove(w.home.Join("ann@corp")))
 	w.answerWith(func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusUnauthorized) })
 	require.ErrorIs(t, w.once(), os.ErrNotExist)
 	require.False(t, w.isPublic("o/stays"))
@@ -405,4 +409,14 @@ func TestWhatClosesTurnsPrivateWhileARecordIsDamaged(t *testing.T) {
 	require.ErrorContains(t, w.once(), "is damaged")
 	require.False(t, w.isPublic("o/stays"))
 	require.False(t, w.isPublic("o/leaves"))
+}
+
+func TestARepositoryInsideAnotherStartsPrivate(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.repo("o/r/keys", files{"b": "2"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	w.pass()
+	require.True(t, w.isPublic("o/r"))
+	require.False(t, w.isPublic("o/r/keys"))
 }

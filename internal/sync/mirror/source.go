@@ -75,12 +75,13 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 		s.list = func() ([]target, error) { return readList(path) }
 	case statErr == nil:
 		s.list = failing(fmt.Errorf("%s is not a regular file, so it can't be read again for each pass", arg))
-	case !strings.ContainsAny(arg, ":@"):
+	case !strings.ContainsAny(arg, ":@"), filepath.IsAbs(arg):
 		s.list = failing(statErr)
 	default:
 		r, err := parseRemote(arg)
 		if err != nil {
-			return nil, err
+			s.list = failing(err) // It may be an absent list all the same.
+			break
 		}
 		s.label, s.single, s.list = r.url, true, only(target{name: r.name(), remote: r})
 	}
@@ -119,7 +120,7 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 	var targets []target
 	for _, repo := range found.Sources {
 		if repo.IsGit() && !isClone(repo.Path, config.Data) {
-			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name})
+			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name, isNested: repo.IsNested})
 		}
 	}
 	return targets, err

@@ -20,6 +20,8 @@ type target struct {
 	path   string
 	// pathName is the name that its path gives a repository on this machine, whatever the record says.
 	pathName string
+	// isNested is as for gitpush.Source.
+	isNested bool
 	// listed is nil unless it belongs to an organisation.
 	listed *listing
 
