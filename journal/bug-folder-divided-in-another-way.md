@@ -7,7 +7,7 @@ Once a repository lay under a plain folder, `spur push --public=false` exited wi
 
 **Cause.** Only the disk decided which folders are sources. `spur up` then corrected two cases by the server's list, and `spur push` none.
 
-**Fix.** Both divide a folder by one rule: what the server has from a folder stays one source. A former git repository is thus refused, wherever it lies. The corrections of `spur up` are gone.
+**Fix.** Both divide a folder by one rule: what the server has from a folder stays one source. A former git repository is thus refused, wherever it lies. The repositories inside it are pushed, private. The corrections of `spur up` are gone.
 A token that can only push can't list the server, so for it the rule covers only the paths that are given.
 
 The first version also had `spur push` keep a known folder whole once it held repositories. A tester of mirroring showed that this was worse than the bug: it revived a public repository that 688d9fc had long left behind, with loose files and private folders,

@@ -146,15 +146,14 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 			return Found{}, err
 		}
 		roots[root.Path] = true
-		if root.IsGit() || s.wasRepo(root.Path) {
+		if root.IsGit() {
 			found.Sources = append(found.Sources, root)
 			continue
 		}
-		inside, err := s.search(root.Path)
+		inside, err := s.searchRoot(root.Path)
 		if err != nil {
 			return Found{}, err
 		}
-		inside = s.divide(root.Path, inside)
 		for _, repo := range inside.repos {
 			found.workTrees = append(found.workTrees, s.withNested(ctx, repo)...)
 			for _, source := range openUnder(root.Path, s.withNested(ctx, repo)) {
@@ -234,6 +233,15 @@ func (s *survey) search(dir string) (contents, error) {
 		}
 	}
 	return found, nil
+}
+
+// searchRoot is for a plain folder that the user has named.
+func (s *survey) searchRoot(path string) (contents, error) {
+	if s.wasRepo(path) {
+		return contents{repos: []string{path}}, nil
+	}
+	inside, err := s.search(path)
+	return s.divide(path, inside), err
 }
 
 func (s *survey) searchFolder(path string) contents {

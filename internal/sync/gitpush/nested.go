@@ -18,7 +18,7 @@ func (s *survey) withNested(ctx context.Context, path string) []string {
 		return all
 	}
 	all := []string{path}
-	for _, inner := range untrackedRepos(ctx, path) {
+	for _, inner := range s.reposInside(ctx, path) {
 		isInHidden := filepath.Dir(inner) != "." && strings.Contains("/"+filepath.Dir(inner), "/.")
 		if !isInHidden && !isLinked(filepath.Join(path, inner)) {
 			all = append(all, s.withNested(ctx, filepath.Join(path, inner))...)
@@ -26,6 +26,18 @@ func (s *survey) withNested(ctx context.Context, path string) []string {
 	}
 	s.nested[path] = all
 	return all
+}
+
+// reposInside is untrackedRepos, also for a folder that has ceased to be a repository.
+func (s *survey) reposInside(ctx context.Context, path string) (repos []string) {
+	if isRepo(path) {
+		return untrackedRepos(ctx, path)
+	}
+	inside, _ := s.search(path) // Its own push is refused anyway.
+	for _, repo := range inside.repos {
+		repos = append(repos, strings.TrimPrefix(repo, path+string(filepath.Separator)))
+	}
+	return repos
 }
 
 // isLinked reports a work tree whose git directory is elsewhere: a submodule that another branch has, or a second checkout.

@@ -88,7 +88,7 @@ func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
 	require.Equal(t, refused, pushUnnamed(t, s, src.Path), "as a part of the folder above")
 
 	pushtest.Init(t, repo.Join("dependency"))
-	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "as the folders below")
+	require.Equal(t, []string{"refused", "api/dependency"}, pushUnnamed(t, s, repo.Path), "as the folders below")
 }
 
 func TestAPlainFoldersRepositoryIsNotPassedOverOnceItHoldsAGitOne(t *testing.T) {

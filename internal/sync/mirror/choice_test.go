@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -210,4 +211,28 @@ func TestARemoteWhoseURLIsNotRecordedStillTurnsPrivate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOutageThatAnEarlierReleaseSawIsUndone(t *testing.T) {
+	w, _ := withLogin(t, true)
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
+	origin.Notes = gitpush.Notes{Branch: origin.Branch}
+	w.spur.Patch("o/r", api.RepoPatch{Source: new(origin.String())})
+	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
+	require.NoError(t, err)
+	text, err := os.ReadFile(records[0])
+	require.NoError(t, err)
+	var record map[string]any
+	require.NoError(t, json.Unmarshal(text, &record))
+	delete(record, "closed")
+	record["format"], record["hidden_version"] = 2, w.spur.Repo("o/r").Version
+	text, err = json.Marshal(record)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(records[0], text, 0o600))
+
+	w.openHost()
+	w.pass()
+	require.True(t, w.isPublic("o/r"))
 }

@@ -124,10 +124,15 @@ func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, r
 	if repo.Public && !private && origin.String() != repo.Source && (known.Closed.Unnoted || known.Host.Closed.Unnoted) {
 		m.config.Log.Warn("stays public, as an earlier release left it, though it is closed on its host", "repo", repo.Name)
 	}
+	// An earlier release hid it for an outage. The note that it now gets is no change of its settings.
+	notesOutage := known.Closed.Since == 0 && known.HiddenVersion == repo.Version && origin.Private == 0
 	if err := m.change(ctx, repo, repo.Public && !private, origin.String()); err != nil {
 		return err
 	}
 	return r.update(func(s *state) {
+		if notesOutage {
+			s.HiddenVersion = repo.Version
+		}
 		s.Host.MakePrivate = s.Host.MakePrivate && s.Host.Closed != known.Host.Closed // It may have closed again meanwhile.
 		s.Closed = closing{Since: max(s.Closed.Since, origin.Closed)}
 		s.Host.Closed = closing{Since: max(s.Host.Closed.Since, origin.Private)}
