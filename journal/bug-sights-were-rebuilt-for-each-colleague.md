@@ -9,8 +9,8 @@
 **A fix that fell short.** A list with 2,048 positions or more in a run got a part of its own, which all its readers shared. The scene then took 49 ms a search. But files that many people read through many small lists were still built for each of them,
 as was the sight of each segment, and what running requests held wasn't counted.
 
-**Fix.** Nothing is kept for a caller. The shard keeps [one form for all](sights.md#the-design), and each request joins its part in a few bits for each file. The scene took 25 ms a search, with none cut short, and the join has since been made about twice as quick.
+**Fix.** Nothing is kept for a caller. The shard keeps [one form for all](sights.md#the-design), and each request joins its part in a few bits for each file. The scene now takes 16 to 20 ms a search on a busy machine, with none cut short.
 
 **Tests.** `TestCallersWithOtherListsShareTheSightOfALargeOne` and `TestCallersShareTheSightOfManySmallLists`.
 
-**Cost.** Every search pays about 10 ns for each private file that its caller reads, [or more](sights.md#what-it-costs).
+**Cost.** Every search pays 10 to 20 ns for each private file that its caller reads, [or more](sights.md#what-it-costs).

@@ -52,7 +52,7 @@ Both have one cause: what a sight needs was derived by readers, for one caller, 
 | Also considered, and not built | Why not |
 |---|---|
 | Keep each caller's joined bitmaps | Each push would end them, and a caller's cost would again depend on the others |
-| Keep the docs of each large list as a bitmap | A death in the list must then be undone for each request, or tracked for each list. It would spare a reader of a million files 10 ms |
+| Keep the docs of each large list as a bitmap | A death in the list must then be undone for each request, or tracked for each list. It would spare a reader of a million files most of their 16 ms |
 | Leave chunks with a dead path in the index, and test their candidates | Each term would still intersect its lists further for a right guess |
 | Sieve only the paths of repositories that are no longer public | It would leave the paths of deleted files in sight |
 
@@ -62,8 +62,8 @@ All of these ran on a machine that others kept busy, where runs differ by 20% or
 
 | | 688d9fc | First design | Now |
 |---|---|---|---|
-| 60 colleagues, a million private files: shards' CPU for a search | 1 ms | 49 ms | 25 ms, before docs were added a word at a time |
-| One reader of 200,000 private files, an absent word | | | 2.3 ms, after that |
+| 60 colleagues, a million private files: shards' CPU for a search | 1 ms | 49 ms | 16 to 20 ms |
+| One reader of 200,000 private files, an absent word | | | 2.3 ms |
 | 16 tiny shards, 100 searches and 40 pushes a second: p50 | 4.4 ms | 7.0 ms | 6.8 ms |
 | The same: p99 | 19 ms | 37 ms | 26 ms |
 | The same: shards' CPU in 20 s | 19.8 s | 26.5 s | 24.5 s |
