@@ -9,8 +9,8 @@ And with the catalog paused, a new token's search got its 503 after 2 s, whateve
 
 That left a flood in which each token is new, since nothing but the catalog told those from a valid one. Tokens and cookies now end with a stamp, 80 bits of a signature by the cluster secret, and stamped ones have a third line.
 The stamp gives no rights. Checking all waiting tokens in one call to the catalog would have covered unstamped ones too, but it lets a flood into the catalog without a turn, and was not built.
-So a token from an earlier release, or from before a rotation of the secret, still shares the line of made-up ones, for its first request to each gateway.
+**This is still open** for a token from an earlier release, or from before a rotation of the secret, which shares the line of made-up ones, for its first request to each gateway.
 
-**Test.** `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`. `TestAFloodOfMadeUpTokensHoldsUpNoNewToken` has forged stamps.
+**Test.** `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`. `TestAFloodOfMadeUpTokensHoldsUpNoNewToken` has forged stamps. `TestAFloodOfMadeUpTokensHoldsUpNoTokenOfAnEarlierRelease` is marked as a known bug.
 
 **Cost.** A gateway keeps up to 100,000 more hashes. A token is 16 characters longer.

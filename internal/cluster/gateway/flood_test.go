@@ -13,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // floodSize is more calls than the queue lets one caller have in flight.
@@ -90,6 +92,19 @@ func TestAFloodOfMadeUpTokensHoldsUpNoNewToken(t *testing.T) {
 	catalog.flood(c, []string{valid, cookie}, "GET /api/v1/session", func(int) string { return forger.Stamp(tokenPrefix + rand.Text()) })
 	c.ok(valid, "GET session", "")
 	c.ok("", "GET session", "", session...)
+}
+
+func TestAFloodOfMadeUpTokensHoldsUpNoTokenOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a flood of made-up tokens gets an unstamped one from the same address 429 at its first use")
+	c, catalog := startForFlood(t)
+	unstamped := tokenPrefix + rand.Text()
+	hash := hashToken(unstamped)
+	add := &wire.AddToken{Hash: hash[:], User: "ann", ExpiresMs: time.Now().Add(time.Hour).UnixMilli()}
+	_, err := caller.Write(t.Context(), catalog, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, context.Context.Err)
+	require.NoError(t, err)
+	catalog.flood(c, []string{unstamped}, "GET /api/v1/session", func(int) string { return tokenPrefix + rand.Text() })
+	c.ok(unstamped, "GET session", "")
 }
 
 func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
