@@ -24,3 +24,5 @@ The log names the archive's newest object. A follower that lacks it lets the oth
 
 **Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it.
 If only the leader loses its way to the store, pushes wait about 6 seconds for another, where they didn't wait. One entry a second names an object of the archive, and each follower looks for it.
+
+A tester of this fix also swapped the running leader's own mount for a fresh copy. Pushes through that host then went to the copy alone, and the catalogs later refused the real store. That is the same open case, since the leader's store is taken for the cluster's. No fix was tried for it, and the marked test has only the case of a catalog that starts on a copy.

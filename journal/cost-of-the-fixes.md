@@ -10,8 +10,12 @@ and a row's cost is its difference from the row before. The fixes within a row w
 | d2a30ab | Stamps, rosters, the door, the store's marker, a bound on pushes' cores, sweeps | 7.31, 7.62, 7.05 (3.58, 3.46, 3.50) | 43.0, 39.7, 38.5 (26.1, 22.4, 23.1) | 64.1, 66.5, 63.8 (61.5, 61.2, 62.6) | 136, 146, 137 (133, 145, 133) | 335, 345, 326 (270, 253, 250) |
 | 319d667 | Fewer kept sights, the estimate, new definitions, evidence for missing shards, the client's timer | 7.75, 7.20, 7.29 (3.77, 3.92, 3.83) | 45.7, 41.6, 37.0 (24.9, 29.7, 25.5) | 65.2, 63.3, 63.6 (62.6, 63.3, 63.6) | 143, 142, 133 (135, 144, 139) | 336, 327, 324 (272, 266, 274) |
 | e413a2f | Shared sights, a look at the marker after each upload, the order of an entry's commands, signed cursors | 7.06, 7.03, 7.04 (3.42, 3.07, 3.59) | 39.5, 40.8, 38.2 (25.4, 22.3, 24.8) | 62.9, 65.0, 62.5 (60.0, 58.8, 61.6) | 136, 141, 136 (131, 137, 136) | 325, 315, 314 (264, 230, 257) |
+| 9016af2 | Sights from what is live, the leader's look at each object, waits for twins, the writers' queue, stamped tokens, and a hold for rewrites that was undone afterwards | 5.76, 5.77, 6.21 (3.67, 3.38, 3.79) | 27.0, 27.2, 26.8 (26.0, 24.7, 25.8) | 61.6, 61.8, 64.6 (63.8, 62.1, 64.0) | 133, 138, 138 (137, 141, 139) | 294, 291, 299 (272, 243, 269) |
+| fc32b09 | The mends of those, and bounds on a process's garbage | 6.15, 5.99, 6.16 (3.80, 3.49, 3.58) | 27.7, 29.0, 30.9 (27.4, 22.2, 26.5) | 63.2, 63.9, 66.0 (65.1, 62.2, 63.3) | 136, 140, 137 (135, 140, 138) | 306, 300, 306 (275, 245, 257) |
 
 No search failed in any run. Sights are nearly all of the cost, and we kept them, since they close a leak.
 
-We guessed that cache entries which each signed-in search left behind were the cause. Mending that made a small test 2.4 times faster, and changed nothing here. The cause wasn't profiled.
+We guessed that cache entries which each signed-in search left behind were the cause. Mending that made a small test 2.4 times faster, and changed nothing here. Sights that keep nothing for a caller then took back 1 ms and most of the tail. They are about 0.45 ms a process in a profile, and the rest wasn't traced.
 The prototype had cost a plain search 1 to 8% on a shard that took no pushes.
+
+At fc32b09 the p99 of a change of access was 177, 140 and 166 ms (120, 112, 87), and the p50 until a push is searchable 200, 167 and 203 ms (164, 185, 148).
