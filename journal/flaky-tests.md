@@ -84,3 +84,10 @@ the other three. `spur up` now drains them.
 
 `TestARefusalComesFromASampleOfShards` failed in the second of two whole runs, and Spur was at fault. The sample's first round stops within its first files, and its estimate was then about four times too low.
 Of about 180 such estimates, from 8 ms of work each, 5 were under the limit of 10 s. The search then went to all 2,000 shards and ran until its timeout. The sample now goes on while its estimate is over 256 times its work.
+
+## Two more
+
+`TestASoleReplicaIndexesLate` found 67 late repositories, where it needs 100. It starves one shard process by moving it to a feeder that has no content, and waited until that feeder had one stream. The logs showed
+another process still on that feeder, so the wait can end before the starved one has left its gateway, which goes on feeding it. That fits the gaps among the late repositories. Now every process leaves the feeder first. No limit or load changed.
+
+`TestAMergeHoldsNoLongLineWhole` compared the bytes that two merges allocated, and those depended on what the pools still held. Each merge now begins with empty pools, on one thread and with no collection, and eight runs differ by under 200 bytes.
