@@ -11,10 +11,10 @@ shards skipped the push, later pushes lost their content, and the bundle was col
 
 | What | How |
 |---|---|
-| The bundles | A replica names them in its report, and may skip the push only once the log holds them for that repository. The refill sends from them what no replica has. The scrub and backups pass them by. |
+| The bundles | A replica names them in its report, and may skip the push only once the log holds them. The refill sends from them what no replica has. The scrub and backups pass them by. |
 | The content of the push's good slices, and of later pushes | Shards publish what they can of these. The repository is withheld, so those locations do nothing but keep content. |
 | Content that the push named by its id | Its other locations may end, and only the unread slice lists it. So the replica gives a location to each file in the repository's tree whose content it has. |
-| Content that another repository named, and that only the unread bundle has | That repository's report names the bundles that the replica has skipped, so it holds them too. A replica remembers those only until it restarts. |
+| Content that another repository named, and that only the unread bundle has | Every such bundle is [offered to every refill](bug-a-fork-never-healed-after-an-outage-of-bundles.md). |
 
 Other ways were weighed, and not built. An index of every push by its repository would spare the reports their lists, and cost each push two more writes.
 Holding the snapshot horizon would keep named content without the tree, but also all that is deleted in the cluster, for as long as nobody mends the store.
@@ -25,4 +25,4 @@ That isn't done for every lost push, since a repository that nobody pushes again
 **Test.** `TestABundleThatCannotBeReadKeepsNoShardMissing`, `TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead` and `TestNoPushIsPassedOverBeforeItsBundlesAreKept`.
 
 **Cost.** The shards are missing for about 40 seconds first, also if the repository is deleted meanwhile. Each further bad bundle of a damaged repository takes its own verdict, where it was skipped at once.
-A bad bundle stays in the store until its repositories are healed. Log format 4.
+A bad bundle stays in the store until no repository is damaged. Log format 4.

@@ -107,7 +107,47 @@ func TestABundleThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
 	mend := c.failFor(append(bundles, trees...)...)
 	c.restart(harness.Gateway)
 	c.StartAll()
+	require.Eventually(t, func() bool {
+		page, err := c.admin.Search(t.Context(), contract.Search{Query: "content:needle"})
+		return err == nil && page.Shards.Missing == 0
+	}, time.Minute, time.Second)
 	c.requireAll(w, "o/waiting")
+	mend()
+	c.awaitFiles(w)
+	c.requireAll(w)
+}
+
+func TestAForkHealsFromABundleThatItsUpstreamNoLongerNeeds(t *testing.T) {
+	t.Parallel()
+	t.Run("changed", func(t *testing.T) {
+		testForkAfterOutage(t, func(c *cluster, w world) {
+			w["o/upstream"] = files("rewritten", 1)
+			c.pushFull("o/upstream", "2", w["o/upstream"])
+		})
+	})
+	t.Run("deleted", func(t *testing.T) {
+		testForkAfterOutage(t, func(c *cluster, _ world) { require.NoError(c.t, c.admin.DeleteRepo(c.t.Context(), "o/upstream")) })
+	})
+}
+
+func testForkAfterOutage(t *testing.T, leave func(*cluster, world)) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	w := c.fill()
+	w["o/fork"] = files("shared", 2)
+	var named []contract.File
+	for _, file := range w["o/fork"] {
+		named = append(named, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content)})
+	}
+	bundles := c.made("bundle", func() {
+		c.push(contract.Push{Repo: "o/upstream", Commit: "1", Full: true, Files: w["o/fork"], Wait: true})
+		c.push(contract.Push{Repo: "o/fork", Commit: "1", Full: true, Files: named, Wait: true})
+	})
+	leave(c, w)
+	mend := c.failFor(bundles...)
+	c.restart(harness.Gateway)
+	c.wipe(c.Members(harness.Shard)...)
+	// Its upstream may be withheld too, or may have healed already.
+	require.Contains(t, c.search(c.admin, "content:needle").Damaged, "o/fork")
 	mend()
 	c.awaitFiles(w)
 	c.requireAll(w)

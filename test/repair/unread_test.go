@@ -73,7 +73,7 @@ func TestABundleThatCannotBeReadIsPassedBesideATwin(t *testing.T) {
 	c.requireAll(w)
 }
 
-func TestDeletingItsRepositoryGivesUpABundleThatCannotBeRead(t *testing.T) {
+func TestADeletedRepositorysBundleThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
 	c := start(t, 1, 2)
 	w := c.fill()
 	c.kill(harness.Shard)

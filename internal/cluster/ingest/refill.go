@@ -22,8 +22,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A refill heals a damaged repository whose content is all on some replica, or in a bundle that was kept for it and
-// can be read again. It is the full push that a client would send, made from the stored tree. So it is refused as that would be.
+// A refill heals a damaged repository whose content is all on some replica, or in a bundle that shards went on without and
+// that can be read again. It is the full push that a client would send, made from the stored tree. So it is refused as that would be.
 
 const (
 	// A repository is tried about every refillEvery at first, and then ever more rarely.
@@ -79,10 +79,13 @@ func (in *Ingester) Refill(ctx context.Context, name string) error {
 		return errNothingToRefill
 	}
 	r := &refill{in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), lacking: map[blob.ID]tree.Entry{}}
-	r.bundles = slices.DeleteFunc(before.KeptBundles, func(ref *wire.BundleRef) bool {
+	firstGiven := slices.IndexFunc(before.KeptBundles, func(ref *wire.BundleRef) bool {
 		_, err := in.cfg.Store.Get(ctx, ref.Object, 0, 1)
-		return err != nil
+		return err == nil
 	})
+	if firstGiven >= 0 {
+		r.bundles = before.KeptBundles[firstGiven:]
+	}
 	files, err := r.countWhole(ctx)
 	if err != nil {
 		return err
@@ -101,7 +104,7 @@ type refill struct {
 	in   *Ingester
 	tree tree.Tree
 	at   wire.Point
-	// bundles are those of the kept ones that the store answers for.
+	// bundles are the kept ones, from the first that the store answers for.
 	bundles []*wire.BundleRef
 	// lacking holds the first file of each blob that no replica has.
 	lacking map[blob.ID]tree.Entry

@@ -46,8 +46,6 @@ type replica struct {
 	obstructed wait.Signal
 	// lastUpload belongs to the holder of Node.uploading.
 	lastUpload uploadMark
-	// skipped names the bundles that the replica has gone on without. It belongs to applySteps.
-	skipped []string
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
@@ -220,7 +218,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 		}
 		push := s.needs[slices.Index(s.Published, gap.Seq)]
 		if !slices.ContainsFunc(lacking, func(o *obstacle) bool { return o.pushes[0] == push }) {
-			o := &obstacle{pushes: []*staging{push}, noContent: err, lenders: slices.Clip(r.skipped)}
+			o := &obstacle{pushes: []*staging{push}, noContent: err}
 			lacking = append(lacking, o)
 			r.meet(o)
 		}

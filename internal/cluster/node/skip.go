@@ -25,11 +25,13 @@ func (r *replica) skip(s *staging, epoch uint64) error {
 		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
 	}
 	if s.unread.Load() {
+		if !s.push.SelfContained {
+			r.engine.KeepAllUntil(s.push, s.lostAt.Load())
+		}
 		if err := r.stageNamed(s.push); err != nil {
 			return err
 		}
 		s.unread.Store(false)
-		r.skipped = append(r.skipped, bundlesOf(s.push)...)
 	}
 	r.engine.LeaveOutLacking(s.push)
 	return nil

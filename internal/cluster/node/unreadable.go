@@ -69,8 +69,6 @@ type obstacle struct {
 	pushes []*staging
 	// noContent is set if the push was read, and names content that the replica lacks.
 	noContent error
-	// lenders are the bundles that the replica had gone on without by then, which may have that content.
-	lenders []string
 	// onlyUnread says that the last attempt ended with errOnlyUnread.
 	onlyUnread atomic.Bool
 
@@ -83,18 +81,10 @@ type obstacle struct {
 func (o *obstacle) unsettled() (pushes []*wire.LostPush) {
 	for _, s := range o.pushes {
 		if !s.abandoned.Load() && s.lostAt.Load() == 0 {
-			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo, Bundles: o.bundlesToKeep(s)})
+			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo, Bundles: bundlesOf(s.push)})
 		}
 	}
 	return pushes
-}
-
-// bundlesToKeep returns those that may have content which the replica will lack if it goes on without a push.
-func (o *obstacle) bundlesToKeep(s *staging) []string {
-	if o.noContent != nil {
-		return o.lenders
-	}
-	return bundlesOf(s.push)
 }
 
 func bundlesOf(push *wire.Push) (names []string) {

@@ -159,3 +159,22 @@ func TestAllContentIsKeptForASkippedPushUntilItsRepositoryIsHealedOrDeleted(t *t
 		})
 	}
 }
+
+func TestContentIsKeptForLaterPushesUntilTheHorizonReachesALoss(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"named.go": "alpha\n"})
+	w.setWord(2, public)
+	skipped := w.newPush(2, nil)
+	lostAt := w.epoch() + 10
+	w.shards[0].KeepAllUntil(skipped.Push, lostAt)
+	w.apply(&wire.Update{Accepted: []*wire.Push{skipped.Push}, Published: []uint64{skipped.Seq}})
+	w.push(1, map[string]string{"named.go": deleted})
+	w.shards[0] = w.open(w.checkpoint(w.shards[0]))
+	for w.horizon < lostAt {
+		w.settle(w.shards[0])
+		require.EqualValues(t, 1, w.shards[0].Stats().Blobs)
+		w.expire()
+	}
+	w.settle(w.shards[0])
+	require.Zero(t, w.shards[0].Stats().Blobs)
+}

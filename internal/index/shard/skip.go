@@ -29,13 +29,33 @@ func (s *Shard) KeepAllFor(push *wire.Push) {
 	p.keepsAll = true
 }
 
+// KeepAllUntil is for a push that was given up at an epoch, unread. Until then it may have been all that kept some content
+// live, which later pushes named by id. They are all applied when the horizon reaches that epoch, so nothing is dropped before.
+func (s *Shard) KeepAllUntil(push *wire.Push, lostAt uint64) {
+	p := s.pin(push, nil)
+	if p == nil {
+		return
+	}
+	s.write.Lock()
+	defer s.write.Unlock()
+	p.keepsUntil = lostAt
+}
+
+// keepsAll reports whether content must stay though no location is left of it.
+func (p *progress) keepsAll() bool {
+	return p.hasGap() || len(p.KeptFor) > 0 || p.Horizon < p.KeptUntil
+}
+
 // updateKeptFor is part of advance.
 func (s *Shard) updateKeptFor(step Step) {
-	before := s.progress.KeptFor
-	kept := slices.DeleteFunc(slices.Clone(before), func(repo uint32) bool { return slices.Contains(step.Cleared, repo) || step.deletes(repo) })
-	s.auditDue = s.auditDue || len(kept) < len(before)
+	kept := slices.DeleteFunc(slices.Clone(s.progress.KeptFor), func(repo uint32) bool { return slices.Contains(step.Cleared, repo) || step.deletes(repo) })
 	for _, seq := range step.Published {
-		if p := s.staged[seq]; p != nil && p.keepsAll && !slices.Contains(kept, p.repo) {
+		p := s.staged[seq]
+		if p == nil {
+			continue
+		}
+		s.progress.KeptUntil = max(s.progress.KeptUntil, p.keepsUntil)
+		if p.keepsAll && !slices.Contains(kept, p.repo) {
 			kept = append(kept, p.repo)
 		}
 	}

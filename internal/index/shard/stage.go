@@ -50,6 +50,8 @@ type stagedPush struct {
 	awaited map[blob.ID]bool
 	// keepsAll is set by KeepAllFor. Under Shard.write.
 	keepsAll bool
+	// keepsUntil is set by KeepAllUntil. Under Shard.write.
+	keepsUntil uint64
 
 	// packing is held while its events are made into runs, and mu only briefly.
 	packing sync.Mutex

@@ -18,7 +18,7 @@ import (
 // A repository is damaged once the log says that some of its data can't be had.
 // Shards may then leave out any of its pushes so far, so it is withheld at every epoch
 // until a later push that replaces all its files is published. What couldn't be read
-// may come back, so the bundles that shards went on without are kept until then.
+// may come back, so the bundles that shards went on without are kept: see kept.go.
 
 // markedAtOnce keeps the fold of one MarkShardRepos to tens of milliseconds.
 const markedAtOnce = 2000
@@ -224,13 +224,14 @@ func (v *View) needsFullPush(repo uint32) bool {
 	return v.damage.current.Contains(repo) && awaitsFullPush(v.damageRow(repo))
 }
 
-// GivenUp reports whether shards may go on without a push. Until a full push makes it needless, the log must first have kept its bundles.
+// GivenUp reports whether shards may go on without a push. The log must first have kept its bundles, even
+// if its repository is healed or deleted, since others may have named their content.
 func (v *View) GivenUp(push *wire.LostPush) bool {
 	row := v.damageRow(push.Repo)
 	if push.Seq > row.GetThroughPush() || push.Seq < row.GetFirstLost() {
 		return false
 	}
-	return !awaitsFullPush(row) || len(v.unkept(push)) == 0
+	return len(v.unkept(push)) == 0
 }
 
 // losePushes records the leader's finding that some pushes can't be read.
@@ -240,14 +241,14 @@ func (t *txn) losePushes() {
 		if len(push.Bundles) > 0 {
 			readElsewhere.Or(ShardsOf(t.briefRepo(push.Repo, now)))
 		}
+		t.keepLost(push)
 		if row := t.damageRow(push.Repo); push.Seq <= row.GetThroughPush() && !awaitsFullPush(row) {
-			// A full push has replaced it, so it matters only to cursors.
+			// A full push has replaced it, so its repository loses nothing but what cursors see.
 			row.FirstLost = min(row.FirstLost, push.Seq)
 			t.meta.LastLoss, t.meta.LastChange = t.meta.Epoch, t.meta.Epoch
 			t.put(damageKey(push.Repo), row)
 			continue
 		}
-		t.keepLost(push)
 		firstLost[push.Repo] = min(push.Seq, cmp.Or(firstLost[push.Repo], push.Seq))
 	}
 	t.markDamaged(slices.Collect(maps.Keys(firstLost)), firstLost)
@@ -351,7 +352,6 @@ func (t *txn) endDamage(repo uint32) {
 	row.HealedEpoch = t.meta.Epoch
 	t.put(damageKey(repo), row)
 	t.later(tableAtFloor, choreForgetDamage, damageKey(repo))
-	t.releaseKept(repo)
 	t.damage.current = t.damage.current.Clone()
 	t.damage.current.Remove(repo)
 	t.damage.healed = append(t.damage.healed, healing{repo, t.meta.Epoch})
@@ -361,5 +361,6 @@ func (t *txn) endDamage(repo uint32) {
 func (t *txn) forgetDamage(k key, through uint64) {
 	if row := (&wire.Damage{}); t.get(k, row) && row.HealedEpoch != 0 && row.HealedEpoch <= through {
 		t.delete(k)
+		t.releaseKeptLater()
 	}
 }

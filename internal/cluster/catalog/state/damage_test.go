@@ -112,11 +112,64 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 	refilled := h.Meta().Epoch
 	h.forgetThePast()
 	h.view(func(v *View) {
-		require.Empty(t, v.keptBundles(1))
-		require.False(t, v.isKeptForRefill(first.Bundles[0]))
 		require.True(t, v.GivenUp(second), "a replica may replay the log")
 		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetUnstored())
 	})
+	h.passFloor()
+	h.passFloor()
+	h.forgetThePast()
+	h.view(func(v *View) {
+		require.Empty(t, v.keptBundles(1))
+		require.False(t, v.isKeptForRefill(first.Bundles[0]))
+	})
+}
+
+// passFloor lets the log floor pass all that has happened.
+func (h *history) passFloor() {
+	reached := h.Meta().Epoch
+	for range 2 {
+		for shard := range h.Meta().Cluster.Shards {
+			h.commit(shard)
+		}
+	}
+	h.forgetThePast()
+	require.GreaterOrEqual(h.t, h.Meta().LogFloor, reached)
+}
+
+func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/upstream"), setPublic("o/fork"))
+	first, second := h.pushBundle("o/upstream", &wire.Commit{Id: "c1"}), h.pushBundle("o/upstream", &wire.Commit{Id: "c2"})
+	fork := h.pushBundle("o/fork", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/upstream"}}})
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{first}})
+	h.view(func(v *View) { require.False(t, v.GivenUp(second), "its bundle isn't kept yet") })
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{second}})
+
+	// The fork's loss shows only after its upstream's damage is forgotten.
+	h.passFloor()
+	h.write(&wire.Batch{Publish: []uint64{fork.Seq}, LostPushes: []*wire.LostPush{fork}})
+	for range 3 {
+		h.passFloor()
+	}
+	var offered []string
+	h.view(func(v *View) {
+		for _, ref := range v.keptBundles(fork.Repo) {
+			require.True(t, v.held(ref.Object))
+			offered = append(offered, ref.Object)
+		}
+	})
+	require.ElementsMatch(t, slices.Concat(fork.Bundles, first.Bundles, second.Bundles), offered)
+	require.Equal(t, fork.Bundles[0], offered[0])
+
+	h.publish(h.pushBundle("o/fork", &wire.Commit{Id: "c1", RefillOf: 1}).Seq)
+	for range 3 {
+		h.passFloor()
+	}
+	for _, bundle := range offered {
+		h.view(func(v *View) { require.False(t, v.held(bundle)) })
+	}
 }
 
 func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {
@@ -128,7 +181,9 @@ func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testin
 	h.publish(refill.Seq)
 	refill.Bundles = lost.Bundles
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{refill}})
-	h.forgetThePast()
+	for range 3 {
+		h.passFloor()
+	}
 	h.view(func(v *View) { require.True(t, v.isKeptForRefill(lost.Bundles[0])) })
 }
 

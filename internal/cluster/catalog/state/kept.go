@@ -1,13 +1,14 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A bundle that shards went on without may be given by the store again. So it has a hold for
-// each damaged repository whose content it may have, from which a refill can heal that repository.
+// A bundle that shards went on without may be given by the store again. Any repository may have named its content by id,
+// so it is offered to every refill, and held until none is damaged. Its rows are under the repositories that it came with.
 
 func keptKey(repo uint32, bundle string) key { return in(tableKept).id(repo).raw([]byte(bundle)) }
 
@@ -31,27 +32,64 @@ func (t *txn) keepLost(push *wire.LostPush) {
 	}
 }
 
-// releaseKept waits for the snapshot horizon, since the entry that makes the bundles needless may not be archived yet.
-func (t *txn) releaseKept(repo uint32) {
-	for _, ref := range t.keptBundles(repo) {
-		t.delete(keptKey(repo, ref.Object))
-		t.later(tableAtHorizon, choreRelease, keptHold(repo, ref.Object))
+// releaseKeptLater is called when the log floor has passed the end of a repository's damage. The snapshot horizon has too, so
+// each push that named content of a kept bundle is published by now. Its own loss shows only when a shard applies it, so the floor must pass it.
+func (t *txn) releaseKeptLater() {
+	if t.isEmpty(tableDamage) && !t.isEmpty(tableKept) {
+		t.later(tableAtFloor, choreReleaseKept, nil)
+	}
+}
+
+// releaseKept ends the holds at the snapshot horizon, since the checkpoints that make the bundles needless may not be archived yet.
+func (t *txn) releaseKept() {
+	if !t.isEmpty(tableDamage) {
+		return // The end of that damage brings it back.
+	}
+	for repo, bundle := range t.allKept() {
+		t.delete(keptKey(repo, bundle))
+		t.later(tableAtHorizon, choreRelease, keptHold(repo, bundle))
+	}
+}
+
+func (v *View) isEmpty(table byte) bool { return v.holdsOnly(in(table), in(table).end()) }
+
+// allKept yields each kept bundle with each repository that it came with.
+func (v *View) allKept() iter.Seq2[uint32, string] {
+	const repoLen = 4
+	return func(yield func(uint32, string) bool) {
+		for k := range v.under(in(tableKept)) {
+			if !yield(readID(k), string(k[repoLen:])) {
+				return
+			}
+		}
 	}
 }
 
 func (v *View) hasKept(repo uint32) bool {
-	return v.damage.current.Contains(repo) && len(v.keptBundles(repo)) > 0
+	own := in(tableKept).id(repo)
+	return v.damage.current.Contains(repo) && !v.holdsOnly(own, own.end())
 }
 
+// keptBundles returns all of them, with a repository's own first, since those are the likeliest to have what it lacks.
 func (v *View) keptBundles(repo uint32) (refs []*wire.BundleRef) {
+	listed := map[string]bool{}
+	list := func(bundle string) {
+		if !listed[bundle] {
+			listed[bundle] = true
+			salt, _ := v.BundleSalt(bundle)
+			refs = append(refs, &wire.BundleRef{Object: bundle, Salt: uint32(salt)})
+		}
+	}
 	for bundle := range v.under(in(tableKept).id(repo)) {
-		salt, _ := v.BundleSalt(string(bundle))
-		refs = append(refs, &wire.BundleRef{Object: string(bundle), Salt: uint32(salt)})
+		list(string(bundle))
+	}
+	for _, bundle := range v.allKept() {
+		list(bundle)
 	}
 	return refs
 }
 
-// isKeptForRefill reports whether some repository was damaged for want of a bundle, and still holds it.
+// isKeptForRefill reports whether shards went on without a bundle, and it is still held for that.
 func (v *View) isKeptForRefill(bundle string) bool {
 	for repo := range v.under(holdsOn(bundle)) {
 		if len(repo) > 0 {
