@@ -20,6 +20,10 @@ The log names the archive's newest object. A follower that lacks it lets the oth
 
 **Still open.** If no other catalog can lead, one whose copy is younger than `--snapshot-age` does. To it, that copy looks just like the cluster's own store after the loss of its newest objects, and a catalog must go on with that.
 
+A tester of the store found a second way in: the running leader's own mount is swapped for a fresh copy. Pushes are acknowledged into the copy, and once the mount is mended the catalogs refuse the old store.
+The followers see that they lack the newest object of the archive, but each takes itself to be on the copy, and what they see is the same either way. No fix was tried.
+`TestALeaderWhoseStoreIsSwappedForACopyGivesWay` is marked as a known bug.
+
 **Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, `TestAShardProcessOnACopyOfTheStoreGivesNothingUp`, and those of `catalog/stored_test.go`. One case of `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone` is marked as a known bug.
 
 **Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -79,6 +80,8 @@ type member struct {
 	heads, calls               atomic.Int64
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
+	// remounted, if set, has taken the place of the store that it started with.
+	remounted atomic.Pointer[memstore.Store]
 }
 
 // gate holds up all who pass while it is shut.
@@ -196,11 +199,17 @@ type memberStore struct {
 	m *member
 }
 
+func (s memberStore) mounted() *memstore.Store { return cmp.Or(s.m.remounted.Load(), s.Store) }
+
+func (s memberStore) PutAs(ctx context.Context, name string, data []byte) error {
+	return s.mounted().PutAs(ctx, name, data)
+}
+
 func (s memberStore) List(ctx context.Context, each func(string) error) error {
 	if s.m.unlistable.Load() {
 		return syscall.EIO
 	}
-	return s.Store.List(ctx, each)
+	return s.mounted().List(ctx, each)
 }
 
 func (s memberStore) ListArchive(ctx context.Context, each func(string) error) error {
@@ -210,7 +219,7 @@ func (s memberStore) ListArchive(ctx context.Context, each func(string) error) e
 	if err := s.m.archiveListing.pass(ctx); err != nil {
 		return err
 	}
-	return s.Store.ListArchive(ctx, each)
+	return s.mounted().ListArchive(ctx, each)
 }
 
 func (s memberStore) Delete(ctx context.Context, name string) error {
@@ -218,21 +227,21 @@ func (s memberStore) Delete(ctx context.Context, name string) error {
 		return syscall.EIO
 	}
 	s.m.deletedBy.Store(name, s.m)
-	return s.Store.Delete(ctx, name)
+	return s.mounted().Delete(ctx, name)
 }
 
 func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	if s.m.storeFull.Load() || s.m.cutFromStore.Load() || s.m.cannotCheckpoint.Load() && cluster != objstore.Archive {
 		return "", syscall.ENOSPC
 	}
-	return s.Store.Put(ctx, cluster, kind, begun, data)
+	return s.mounted().Put(ctx, cluster, kind, begun, data)
 }
 
 func (s memberStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if s.m.cutFromStore.Load() {
 		return nil, syscall.EIO
 	}
-	return s.Store.Get(ctx, name, offset, length)
+	return s.mounted().Get(ctx, name, offset, length)
 }
 
 // link is the log as one member reaches it.

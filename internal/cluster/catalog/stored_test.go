@@ -120,6 +120,19 @@ func TestACatalogOnACopyOfTheStoreDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
+func TestALeaderWhoseStoreIsSwappedForACopyGivesWay(t *testing.T) {
+	knownbug.Expect(t, "if the store is swapped for a fresh copy under the running leader, the copy becomes the cluster's store")
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		copied := c.copyOfStore()
+		leads.remounted.Store(copied)
+		time.Sleep(3 * electionAfter)
+		assert.Error(t, c.pushInto(copied, "o/astray"))
+		assert.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
 func TestObjectsThatAreLostWithTheLeaderStopNoCatalog(t *testing.T) {
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.report()
