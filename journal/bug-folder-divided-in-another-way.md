@@ -12,7 +12,7 @@ A token that can only push can't list the server, so for it the rule covers only
 
 The first version also had `spur push` keep a known folder whole once it held repositories. A tester of mirroring showed that this was worse than the bug: it revived a public repository that 688d9fc had long left behind, with loose files and private folders,
 and under `--public` it published one that `--repo` had made. It also took in clones in hidden folders. Now that push is refused, after `--public=false` has had its effect.
-`spur up` keeps such a folder whole only if the server has nothing from under it, and says so in the commit, which ends in `+beside`.
+`spur up` keeps such a folder whole only if [it was following it](bug-up-revives-a-divided-folder.md) when they appeared, and says so in the commit, which ends in `+beside`.
 
 **Tests.** `TestAFolderThatAnEarlierReleaseDividedIsNotTakenWholeAgain`, `TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName`, `TestAPlainFoldersRepositoryIsNotPassedOverOnceItHoldsAGitOne`, `TestAPlainFolderThatHasBecomeEmptyIsEmptied`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** It now looked like a folder of repositories, and the old source was dropped.
 
-**Fix.** A folder that the follower or the server has as a plain one stays one, without the repositories under it. Skipping ignored folders in the search would have missed a clone that isn't ignored, and made `spur sync` delete the repositories of a workspace that ignores them.
+**Fix.** A folder that the follower [has pushed as a plain one](bug-up-revives-a-divided-folder.md) stays one, without the repositories under it. Skipping ignored folders in the search would have missed a clone that isn't ignored, and made `spur sync` delete the repositories of a workspace that ignores them.
 
 **Tests.** `TestAPlainFolderIsStillFollowedOnceItHoldsARepository`.
 

@@ -73,13 +73,15 @@ func plainFolders(paths []string) (plain []*Source) {
 // survey divides folders into sources. What the server has from a folder stays a source, whatever comes and goes in and around it.
 // Otherwise its repository would go stale unsaid, and its files would be pushed under other names, with other settings.
 type survey struct {
-	// folders are the places that the server has as plain folders, and repos those that it has as git repositories.
-	folders, repos map[string]bool
+	// folders are the places that the server has as plain folders.
+	folders map[string]bool
+	// repos are the paths that it has as git repositories, from any machine, since this one may have a new name.
+	repos map[string]bool
 	// beside are those of the folders that were pushed without the repositories under them.
 	beside map[string]bool
-	// split are the paths of the folders that have held repositories. One isn't taken whole while they are away.
+	// split are the paths of the folders that have been divided. One isn't taken whole while they are away.
 	split map[string]bool
-	// whole is set by a follower, and has the paths of the folders that it goes on following though they hold repositories.
+	// whole are the paths of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
 	whole map[string]bool
 	// nested remembers the repositories inside each work tree, by its path.
 	nested map[string][]string
@@ -88,7 +90,7 @@ type survey struct {
 func newSurvey() *survey {
 	return &survey{
 		folders: map[string]bool{}, repos: map[string]bool{}, beside: map[string]bool{},
-		split: map[string]bool{}, nested: map[string][]string{},
+		split: map[string]bool{}, whole: map[string]bool{}, nested: map[string][]string{},
 	}
 }
 
@@ -97,7 +99,7 @@ func (s *survey) note(place string, repo *api.Repo) {
 	if isOfFolder(repo) {
 		s.folders[place], s.beside[place] = true, strings.HasSuffix(repo.AcknowledgedCommit, besideSuffix)
 	} else if LastCommit(repo) != "" {
-		s.repos[place] = true
+		s.repos[FolderOf(place)] = true
 	}
 }
 
@@ -134,7 +136,7 @@ func (s *survey) hasFolder(path string) bool {
 
 // wasRepo reports a folder that the server has as a git repository. If it is none now, its push is refused.
 func (s *survey) wasRepo(path string) bool {
-	return len(s.repos) > 0 && s.repos[LocalPlace(path)] && !s.hasFolder(path)
+	return len(s.repos) > 0 && s.repos[FolderOf(LocalPlace(path))] && !s.hasFolder(path)
 }
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
@@ -157,7 +159,7 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		for _, repo := range inside.repos {
 			found.workTrees = append(found.workTrees, s.withNested(ctx, repo)...)
 			for _, source := range openUnder(root.Path, s.withNested(ctx, repo)) {
-				source.IsNested = source.Path != repo
+				source.IsNested, source.isFormerRepo = source.Path != repo, !source.IsGit()
 				found.Sources = append(found.Sources, source)
 			}
 		}
@@ -264,12 +266,12 @@ func (c *contents) add(more contents) {
 // divide decides whether a plain folder is one source. If so, the folders under it are sources too only if the server has them.
 func (s *survey) divide(dir string, inside contents) contents {
 	holdsRepos, isKnown := len(inside.repos) > 0, s.hasFolder(dir)
-	switch {
-	case !isKnown && (holdsRepos || s.split[dir]):
+	if (holdsRepos || s.split[dir]) && !s.staysWhole(dir) {
 		s.split[dir] = true
-		return inside
-	case holdsRepos && !s.staysWhole(dir):
-		inside.folders, inside.divided = append(inside.folders, dir), append(inside.divided, dir)
+		delete(s.whole, dir)
+		if isKnown {
+			inside.folders, inside.divided = append(inside.folders, dir), append(inside.divided, dir)
+		}
 		return inside
 	}
 	known := slices.DeleteFunc(inside.folders, func(path string) bool { return !s.hasFolder(path) })
@@ -280,25 +282,10 @@ func (s *survey) divide(dir string, inside contents) contents {
 	return whole
 }
 
-// staysWhole is for a folder that the server has, and that holds repositories. If the server has any from under it, its own
+// staysWhole reports a folder whose repository is known to have been in step with it when repositories appeared. Any other
 // may have been stale for long, and must not get what was added since in the belief that it would be left out.
 func (s *survey) staysWhole(dir string) bool {
-	place := LocalPlace(dir)
-	if s.beside[place] || s.whole[dir] {
-		return true
-	}
-	if s.whole == nil {
-		return false // It may also have been pushed with --repo, and with those repositories.
-	}
-	for _, places := range []map[string]bool{s.folders, s.repos} {
-		for other := range places {
-			if isUnder(other, place) {
-				return false
-			}
-		}
-	}
-	s.whole[dir] = true
-	return true
+	return s.hasFolder(dir) && (s.whole[dir] || s.beside[LocalPlace(dir)])
 }
 
 func isRepo(path string) bool {

@@ -79,7 +79,6 @@ type followed struct {
 
 func (f *follower) start(ctx context.Context) error {
 	f.known, f.survey = map[string]*followed{}, newSurvey()
-	f.survey.whole = map[string]bool{}
 	f.compare(ctx)
 	for _, source := range plainFolders(f.Paths) {
 		_ = f.survey.askByName(ctx, f.Client, source) // If the server is away, the push says so.
@@ -127,6 +126,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	if err == nil {
 		*state = followed{source: source, pushed: result.Commit}
 		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
+		f.survey.whole[source.Path] = !source.IsGit()
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {
@@ -183,7 +183,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 
 // isReadAs reports whether two sources at one path would give the same files.
 func (s *Source) isReadAs(other *Source) bool {
-	if s.Origin != other.Origin || s.IsGit() != other.IsGit() || s.isDivided != other.isDivided {
+	if s.Origin != other.Origin || s.IsGit() != other.IsGit() || s.isDivided != other.isDivided || s.isFormerRepo != other.isFormerRepo {
 		return false
 	}
 	return s.IsGit() || slices.Equal(s.tree.(*folder).apart, other.tree.(*folder).apart)

@@ -137,3 +137,28 @@ func TestAFolderThatAnEarlierReleaseDividedIsNotTakenWholeAgain(t *testing.T) {
 	startFollower(t, s, src.Path)
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
 }
+
+func TestAFollowerTakesNoFolderWholeThatAlreadyHoldsARepository(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
+	startFollower(t, s, src.Path)
+	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
+	src.Write(pushtest.Files{".env": "secret"})
+	look := startFollower(t, s, src.Path)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"), "though the server had nothing from under it")
+
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	look()
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"), "once the repository has left")
+}
+
+func TestAFollowerLeavesAFolderThatWasPushedWithItsRepositories(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
+	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
+	source, err := Open(src.Path)
+	require.NoError(t, err)
+	source.NameAs("me/everything")
+	_, err = Push(t.Context(), s.Client, source, Options{})
+	require.NoError(t, err)
+	startFollower(t, s, src.Path)
+	require.Equal(t, pushtest.Files{"a": "1", "tool/b": "2"}, s.Files("me/everything"))
+}

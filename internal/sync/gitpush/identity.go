@@ -115,8 +115,12 @@ func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.
 // cameFromAlikePlace allows for a machine that has a new name, and for another way to reach a remote.
 func (id *Identity) cameFromAlikePlace(ctx context.Context, c *client.Client, repo *api.Repo) bool {
 	recorded := ParseOrigin(repo.Source)
-	isUnused := IsBlank(repo) && recorded.Held == ""
-	return !recorded.Former && areAlike(recorded.Place, id.Origin.Place) && (isUnused || id.Holds(ctx, c, repo))
+	return !recorded.Former && areAlike(recorded.Place, id.Origin.Place) && (isUnused(repo) || id.Holds(ctx, c, repo))
+}
+
+// isUnused reports a repository that has no files, and no note of any that it had.
+func isUnused(repo *api.Repo) bool {
+	return IsBlank(repo) && ParseOrigin(repo.Source).Held == ""
 }
 
 // LastCommit is the git commit that a repository has, or had before it was emptied. It is "" if there is none.

@@ -35,7 +35,10 @@ func (s *survey) reposInside(ctx context.Context, path string) (repos []string) 
 	}
 	inside, _ := s.search(path) // Its own push is refused anyway.
 	for _, repo := range inside.repos {
-		repos = append(repos, strings.TrimPrefix(repo, path+string(filepath.Separator)))
+		// A link may lead back to this folder. Git follows none either.
+		if info, err := os.Lstat(repo); err == nil && info.IsDir() {
+			repos = append(repos, strings.TrimPrefix(repo, path+string(filepath.Separator)))
+		}
 	}
 	return repos
 }

@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -46,14 +47,14 @@ func (p *pusher) locate(ctx context.Context) error {
 		return err
 	}
 	atSamePath := byFolder[FolderOf(p.source.Origin.Place)]
-	var own []string
+	var own []api.Repo
 	for _, repo := range atSamePath {
 		if ParseOrigin(repo.Source).Place == p.source.Origin.Place {
-			own = append(own, repo.Name)
+			own = append(own, repo)
 		}
 	}
 	if len(own) > 0 {
-		return p.takeName(own)
+		return p.takeName(ctx, own)
 	}
 	name := p.source.Name
 	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
@@ -74,15 +75,25 @@ func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 	return nil
 }
 
-// takeName is given the names of the source's repositories.
-func (p *pusher) takeName(own []string) error {
+// takeName is given the repositories that came from the source's place. No one has given their names
+// for this push, and something else may have taken the place, so the source must prove that it is still the same.
+func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
+	if len(own) == 0 {
+		return nil
+	}
 	if len(own) > 1 {
-		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(own, " and of "))
+		var names []string
+		for _, repo := range own {
+			names = append(names, repo.Name)
+		}
+		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(names, " and of "))
 	}
-	if len(own) == 1 {
-		// No one has given this name, so the source must prove that it is still the same.
-		p.source.Name, p.source.TakeOver = own[0], false
+	repo := &own[0]
+	if !isUnused(repo) && !p.source.Holds(ctx, p.client, repo) {
+		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
+		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}
+	p.source.Name, p.source.TakeOver = repo.Name, false
 	return nil
 }
 
@@ -101,7 +112,7 @@ func (p *pusher) lookup(ctx context.Context) (*api.Repo, error) {
 
 // followRenames finds the source's repository by one of the names that it may have had. That needs no list of the server's.
 func (p *pusher) followRenames(ctx context.Context, names []string) error {
-	var own []string
+	var own []api.Repo
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		for former, err := range p.client.FormerNames(ctx, name) {
 			if api.HasCode(err, api.CodeForbidden) {
@@ -114,29 +125,29 @@ func (p *pusher) followRenames(ctx context.Context, names []string) error {
 			if err != nil {
 				return err
 			}
-			if current != "" && !slices.Contains(own, current) {
-				own = append(own, current)
+			if current != nil && !slices.ContainsFunc(own, func(repo api.Repo) bool { return repo.Name == current.Name }) {
+				own = append(own, *current)
 			}
 		}
 	}
-	return p.takeName(own)
+	return p.takeName(ctx, own)
 }
 
-// renamedTo returns the current name of a repository that has lost a name, if it is the source's. Otherwise it returns "".
-func (p *pusher) renamedTo(ctx context.Context, former api.FormerName) (string, error) {
+// renamedTo returns the repository that has lost a name, if it came from the source's place. Otherwise it returns nil.
+func (p *pusher) renamedTo(ctx context.Context, former api.FormerName) (*api.Repo, error) {
 	if former.Deleted {
-		return "", nil
+		return nil, nil
 	}
 	if former.CurrentName == "" {
 		if !p.source.isSourceOf(ctx, p.client, &api.Repo{Name: former.Name, Source: former.Source, AcknowledgedCommit: former.Commit}) {
-			return "", nil
+			return nil, nil
 		}
-		return "", api.Errorf(api.CodeForbidden, "Use a token that can push to its new owner as well as to the old one, or give its new name with --repo.",
+		return nil, api.Errorf(api.CodeForbidden, "Use a token that can push to its new owner as well as to the old one, or give its new name with --repo.",
 			"%s has been moved to an owner to which this token can't push", former.Name)
 	}
 	repo, err := Lookup(ctx, p.client, former.CurrentName)
 	if err != nil || repo == nil || !p.source.isSourceOf(ctx, p.client, repo) {
-		return "", err
+		return nil, err
 	}
-	return repo.Name, nil
+	return repo, nil
 }

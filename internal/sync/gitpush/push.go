@@ -170,7 +170,11 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	}
 	if p.source.isDivided {
 		return Result{}, api.Errorf(api.CodeOtherSource, "To replace them with all of the folder's files, give its name with --repo. If it is no longer wanted, use 'spur repo delete'.",
-			"%s keeps its old files, since %s now holds git repositories, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
+			"%s keeps its old files, since git repositories have appeared in %s, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
+	}
+	if p.source.isFormerRepo {
+		return Result{}, api.Errorf(api.CodeOtherSource, "Restore its .git. To push all of its files as a plain folder, give a name with --repo.",
+			"%s is no git repository, but one was pushed from that path", p.source.Path)
 	}
 	result, err := p.pushLatest(ctx)
 	if err == nil && !p.unproved {

@@ -25,6 +25,8 @@ type Source struct {
 	IsHooks bool
 	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push is refused.
 	isDivided bool
+	// isFormerRepo says that it is a plain folder whose path the server has as a git repository. Its push is refused.
+	isFormerRepo bool
 	// Branch is set for a clone, and is the remote's that it holds.
 	Branch *git.Branch
 	tree   tree
