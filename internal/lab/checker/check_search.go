@@ -37,6 +37,11 @@ type place struct {
 	path string
 }
 
+// endedByLoss reports whether a page was refused because a loss of data changed the order of its search's results.
+func (p page) endedByLoss() bool {
+	return p.Refusal != nil && strings.Contains(p.Refusal.Message, "has lost data")
+}
+
 func (j judge) search(s *search) error {
 	matcher, err := oracle.Compile(s.Query)
 	if err != nil || len(s.Pages) == 0 {
@@ -47,8 +52,7 @@ func (j judge) search(s *search) error {
 	for i, p := range s.Pages {
 		w.turnTo(p, i)
 		w.refusal(w.excuses()...)
-		// A loss of data may change the order of a search's pages, which ends its cursor.
-		if mayBeReordered := j.MayLoseData && i > 0 && !s.Export; !mayBeReordered {
+		if mayBeReordered := j.MayLoseData && i > 0 && !s.Export; !mayBeReordered || !p.endedByLoss() {
 			w.expiry(s.Pages[0].Start)
 		}
 	}

@@ -64,6 +64,11 @@ func TestBrokenPromisesAreCaught(t *testing.T) {
 			partial(first.Answer, contract.ReasonLimit)
 			s.walk("ann", 2, first, s.page("s", hit("b1")))
 		}},
+		"a cursor that expires early": {RuleCursor, func(s *story) {
+			s.mayLoseData = true
+			s.cursorEnds("that snapshot is no longer kept")
+		}},
+		"a cursor ended by a loss that can't have been": {RuleCursor, func(s *story) { s.cursorEnds("a repository has lost data") }},
 		"a cursor that forgets a gap": {RuleCursor, func(s *story) {
 			first := s.page("s", hit("a1"))
 			missing(partial(first.Answer, contract.ReasonLimit), 1)
@@ -134,6 +139,10 @@ func TestWhatTheContractAllowsPasses(t *testing.T) {
 		"counted gaps":          func(s *story) { missing(s.finds("ann", hit("a1")), 1); missing(s.finds("ann"), 2) },
 		"a young push":          func(s *story) { s.pushC2(); s.now += 9 * time.Second; s.finds("ann", hit("a1"), hit("b1")) },
 		"reported lag":          func(s *story) { s.pushC2(); s.now += time.Minute; lagging(s.finds("ann", hit("a1"), hit("b1")), 60) },
+		"a cursor ended by a loss": func(s *story) {
+			s.mayLoseData = true
+			s.cursorEnds("a repository has lost data")
+		},
 		"a cursor at an older commit": func(s *story) {
 			first := s.page("s", hit("a1"))
 			partial(first.Answer, contract.ReasonLimit)

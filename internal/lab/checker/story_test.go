@@ -108,6 +108,15 @@ func (s *story) finds(user string, results ...contract.Result) *contract.Page {
 	return p.Answer
 }
 
+// cursorEnds records a search whose second page gets 410 at once.
+func (s *story) cursorEnds(message string) {
+	first := s.page("s", hit("a1"))
+	partial(first.Answer, contract.ReasonLimit)
+	refused := page{call: s.call()}
+	refused.Refusal = &contract.Refusal{Status: http.StatusGone, Code: "snapshot_expired", Message: message, Hint: "hint"}
+	s.walk("ann", 1, first, refused)
+}
+
 func (s *story) tooBroad(root oracle.Node) {
 	refused := page{call: s.call()}
 	refused.Refusal = &contract.Refusal{Status: http.StatusUnprocessableEntity, Code: "too_broad", Hint: "hint"}
