@@ -5,12 +5,13 @@ And with the catalog paused, a new token's search got its 503 after 2 s, whateve
 
 **Cause.** [The door](one-door.md) checks all unknown tokens of an address in one line, and a dead token was unknown every time. That check had a fixed 2 s.
 
-**Fix.** Tokens that were refused wait in a second line of their address. A line for each would give a share to every token that is made up. The check gets the time that the search would give the catalog, unless the request's body is over 16 KiB or of unknown length.
+**Two partial fixes, since removed.** Tokens that had been refused got a second line of their address. Then new tokens got a stamp, a signature by the cluster secret, and stamped ones a third line.
+That left out tokens from an earlier release, or from before a rotation of the secret.
 
-That left a flood in which each token is new, since nothing but the catalog told those from a valid one. Tokens and cookies now end with a stamp, 80 bits of a signature by the cluster secret, and stamped ones have a third line.
-The stamp gives no rights. Checking all waiting tokens in one call to the catalog would have covered unstamped ones too, but it lets a flood into the catalog without a turn, and was not built.
-**This is still open** for a token from an earlier release, or from before a rotation of the secret, which shares the line of made-up ones, for its first request to each gateway.
+**Fix.** The check has no line. One call to the catalog is under way at a time, and all the tokens that arrive meanwhile share the next, up to 4,096. So a flood takes one call's worth of the catalog, and a valid token waits for two calls.
+We had rejected this for letting a flood in without a turn. The turn now comes after the check: a token that isn't valid waits in its address's line for its 401.
+A request waits for the check as long as its search would for the catalog, unless its body is over 16 KiB or of unknown length.
 
-**Test.** `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`. `TestAFloodOfMadeUpTokensHoldsUpNoNewToken` has forged stamps. `TestAFloodOfMadeUpTokensHoldsUpNoTokenOfAnEarlierRelease` is marked as a known bug.
+**Test.** `TestATokenBehindThousandsOfOthersWaitsForTwoCalls`, `TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress`, `TestAFloodOfMadeUpTokensHoldsUpNoNewToken`, `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`.
 
-**Cost.** A gateway keeps up to 100,000 more hashes. A token is 16 characters longer.
+**Cost.** A token's first request to a gateway may wait for another's check, which is one more round trip to the catalog.

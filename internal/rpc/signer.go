@@ -3,7 +3,6 @@ package rpc
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/base32"
 	"slices"
 )
 
@@ -21,22 +20,6 @@ func (s *Signer) Sign(message string) []byte { return sign(s.secrets[0], message
 // Signed reports whether a signature is the message's.
 func (s *Signer) Signed(message string, signature []byte) bool {
 	return slices.ContainsFunc(s.secrets, func(secret string) bool { return hmac.Equal(signature, sign(secret, message)) })
-}
-
-// A stamp is the beginning of a signature, in capital letters and digits.
-const stampBytes, stampLength = 10, 16
-
-// Stamp returns a text with a short signature at its end.
-func (s *Signer) Stamp(text string) string { return stamp(s.secrets[0], text) }
-
-// Stamped reports whether Stamp has made a text.
-func (s *Signer) Stamped(stamped string) bool {
-	text := stamped[:max(0, len(stamped)-stampLength)]
-	return slices.ContainsFunc(s.secrets, func(secret string) bool { return hmac.Equal([]byte(stamped), []byte(stamp(secret, text))) })
-}
-
-func stamp(secret, text string) string {
-	return text + base32.StdEncoding.EncodeToString(sign(secret, "stamp "+text)[:stampBytes])
 }
 
 func sign(secret, message string) []byte {

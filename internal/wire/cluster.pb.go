@@ -177,6 +177,156 @@ func (x *Credentials) GetAddress() string {
 	return ""
 }
 
+type IdentifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenHashes   [][]byte               `protobuf:"bytes,1,rep,name=token_hashes,json=tokenHashes,proto3" json:"token_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IdentifyRequest) GetTokenHashes() [][]byte {
+	if x != nil {
+		return x.TokenHashes
+	}
+	return nil
+}
+
+// IdentifyResponse has an owner for each hash, in their order.
+type IdentifyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owners        []*TokenOwner          `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyResponse) Reset() {
+	*x = IdentifyResponse{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyResponse) ProtoMessage() {}
+
+func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IdentifyResponse) GetOwners() []*TokenOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type TokenOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False for a token that is unknown or has ended.
+	Live          bool   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
+	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Pushes        bool   `protobuf:"varint,3,opt,name=pushes,proto3" json:"pushes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenOwner) Reset() {
+	*x = TokenOwner{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenOwner) ProtoMessage() {}
+
+func (x *TokenOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
+func (*TokenOwner) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokenOwner) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *TokenOwner) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *TokenOwner) GetPushes() bool {
+	if x != nil {
+		return x.Pushes
+	}
+	return false
+}
+
 type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the entry at known. No changes are listed from an entry that the log doesn't have.
@@ -200,7 +350,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +362,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +375,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginRequest) GetKnownHash() uint64 {
@@ -321,7 +471,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +483,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +496,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginResponse) GetCluster() *Cluster {
@@ -486,7 +636,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +648,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +661,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lag) GetRepos() uint32 {
@@ -538,7 +688,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +700,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +713,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Behind) GetRepo() string {
@@ -597,7 +747,7 @@ type RepoName struct {
 
 func (x *RepoName) Reset() {
 	*x = RepoName{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +759,7 @@ func (x *RepoName) String() string {
 func (*RepoName) ProtoMessage() {}
 
 func (x *RepoName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +772,7 @@ func (x *RepoName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoName.ProtoReflect.Descriptor instead.
 func (*RepoName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RepoName) GetId() uint32 {
@@ -688,7 +838,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +850,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +863,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribeRequest) GetContentEpoch() uint64 {
@@ -771,7 +921,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +933,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +946,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeResponse) GetRepos() []*RepoName {
@@ -832,7 +982,7 @@ type GetRepoRequest struct {
 
 func (x *GetRepoRequest) Reset() {
 	*x = GetRepoRequest{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +994,7 @@ func (x *GetRepoRequest) String() string {
 func (*GetRepoRequest) ProtoMessage() {}
 
 func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1007,7 @@ func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoRequest.ProtoReflect.Descriptor instead.
 func (*GetRepoRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRepoRequest) GetCredentials() *Credentials {
@@ -912,7 +1062,7 @@ type GetRepoResponse struct {
 
 func (x *GetRepoResponse) Reset() {
 	*x = GetRepoResponse{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1074,7 @@ func (x *GetRepoResponse) String() string {
 func (*GetRepoResponse) ProtoMessage() {}
 
 func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1087,7 @@ func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoResponse.ProtoReflect.Descriptor instead.
 func (*GetRepoResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRepoResponse) GetCluster() *Cluster {
@@ -1044,7 +1194,7 @@ type ListReposRequest struct {
 
 func (x *ListReposRequest) Reset() {
 	*x = ListReposRequest{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1206,7 @@ func (x *ListReposRequest) String() string {
 func (*ListReposRequest) ProtoMessage() {}
 
 func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1219,7 @@ func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposRequest.ProtoReflect.Descriptor instead.
 func (*ListReposRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListReposRequest) GetSnapshot() uint64 {
@@ -1109,7 +1259,7 @@ type ListReposResponse struct {
 
 func (x *ListReposResponse) Reset() {
 	*x = ListReposResponse{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1271,7 @@ func (x *ListReposResponse) String() string {
 func (*ListReposResponse) ProtoMessage() {}
 
 func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1284,7 @@ func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposResponse.ProtoReflect.Descriptor instead.
 func (*ListReposResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListReposResponse) GetRepos() []*Repo {
@@ -1188,7 +1338,7 @@ type ListReadableRequest struct {
 
 func (x *ListReadableRequest) Reset() {
 	*x = ListReadableRequest{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1350,7 @@ func (x *ListReadableRequest) String() string {
 func (*ListReadableRequest) ProtoMessage() {}
 
 func (x *ListReadableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1363,7 @@ func (x *ListReadableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReadableRequest.ProtoReflect.Descriptor instead.
 func (*ListReadableRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReadableRequest) GetCredentials() *Credentials {
@@ -1268,7 +1418,7 @@ type ListReadableResponse struct {
 
 func (x *ListReadableResponse) Reset() {
 	*x = ListReadableResponse{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1430,7 @@ func (x *ListReadableResponse) String() string {
 func (*ListReadableResponse) ProtoMessage() {}
 
 func (x *ListReadableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1443,7 @@ func (x *ListReadableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReadableResponse.ProtoReflect.Descriptor instead.
 func (*ListReadableResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReadableResponse) GetRepos() []*Repo {
@@ -1340,7 +1490,7 @@ type GetTeamRequest struct {
 
 func (x *GetTeamRequest) Reset() {
 	*x = GetTeamRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1502,7 @@ func (x *GetTeamRequest) String() string {
 func (*GetTeamRequest) ProtoMessage() {}
 
 func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1515,7 @@ func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
 func (*GetTeamRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTeamRequest) GetName() string {
@@ -1385,7 +1535,7 @@ type GetTeamResponse struct {
 
 func (x *GetTeamResponse) Reset() {
 	*x = GetTeamResponse{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1547,7 @@ func (x *GetTeamResponse) String() string {
 func (*GetTeamResponse) ProtoMessage() {}
 
 func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1560,7 @@ func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
 func (*GetTeamResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetTeamResponse) GetTeam() *SetTeam {
@@ -1432,7 +1582,7 @@ type ListFormerNamesRequest struct {
 
 func (x *ListFormerNamesRequest) Reset() {
 	*x = ListFormerNamesRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1594,7 @@ func (x *ListFormerNamesRequest) String() string {
 func (*ListFormerNamesRequest) ProtoMessage() {}
 
 func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1607,7 @@ func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListFormerNamesRequest) GetName() string {
@@ -1485,7 +1635,7 @@ type ListFormerNamesResponse struct {
 
 func (x *ListFormerNamesResponse) Reset() {
 	*x = ListFormerNamesResponse{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1647,7 @@ func (x *ListFormerNamesResponse) String() string {
 func (*ListFormerNamesResponse) ProtoMessage() {}
 
 func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1660,7 @@ func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListFormerNamesResponse) GetNames() []*FormerName {
@@ -1536,7 +1686,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1698,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1711,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -1581,7 +1731,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1743,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1756,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -1634,7 +1784,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1796,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1809,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -1687,7 +1837,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1849,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1862,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -1741,7 +1891,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1903,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1916,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -1802,7 +1952,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1964,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1977,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -1855,7 +2005,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2017,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2030,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -1910,7 +2060,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2072,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2085,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1969,7 +2119,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2131,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2144,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -2018,7 +2168,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2180,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2193,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -2085,7 +2235,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2247,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2260,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -2136,7 +2286,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2298,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2311,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Scrubber) GetName() string {
@@ -2185,7 +2335,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2347,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2360,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -2268,7 +2418,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2430,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2443,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -2382,7 +2532,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2544,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2557,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ObjectName) GetName() string {
@@ -2425,7 +2575,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2587,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2600,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -2472,7 +2622,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2634,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2647,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -2561,7 +2711,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2723,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2736,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -2621,7 +2771,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2783,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2796,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2673,7 +2823,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2835,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2848,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2719,7 +2869,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2881,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2894,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -2771,7 +2921,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2933,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2946,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -2821,7 +2971,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2983,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2996,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2910,7 +3060,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3072,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3085,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -3038,7 +3188,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3200,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3213,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -3113,7 +3263,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3275,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3288,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -3172,7 +3322,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3334,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3347,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -3241,7 +3391,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3403,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3416,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -3439,7 +3589,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3601,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3614,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -3506,7 +3656,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3668,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3681,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -3559,7 +3709,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3721,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3734,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -3621,7 +3771,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3783,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3796,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3692,7 +3842,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3854,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3867,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3768,7 +3918,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8b\x02\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"4\n" +
+	"\x0fIdentifyRequest\x12!\n" +
+	"\ftoken_hashes\x18\x01 \x03(\fR\vtokenHashes\"<\n" +
+	"\x10IdentifyResponse\x12(\n" +
+	"\x06owners\x18\x01 \x03(\v2\x10.spur.TokenOwnerR\x06owners\"L\n" +
+	"\n" +
+	"TokenOwner\x12\x12\n" +
+	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
+	"\x06pushes\x18\x03 \x01(\bR\x06pushes\"\x8b\x02\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -4079,7 +4238,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xb4\v\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xef\v\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -4090,7 +4249,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12N\n" +
 	"\x0fListFormerNames\x12\x1c.spur.ListFormerNamesRequest\x1a\x1d.spur.ListFormerNamesResponse\x12?\n" +
 	"\n" +
-	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x120\n" +
+	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x129\n" +
+	"\bIdentify\x12\x15.spur.IdentifyRequest\x1a\x16.spur.IdentifyResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
 	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x127\n" +
@@ -4131,189 +4291,195 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),                // 0: spur.RunBytes
 	(*Empty)(nil),                   // 1: spur.Empty
 	(*Credentials)(nil),             // 2: spur.Credentials
-	(*BeginRequest)(nil),            // 3: spur.BeginRequest
-	(*BeginResponse)(nil),           // 4: spur.BeginResponse
-	(*Lag)(nil),                     // 5: spur.Lag
-	(*Behind)(nil),                  // 6: spur.Behind
-	(*RepoName)(nil),                // 7: spur.RepoName
-	(*DescribeRequest)(nil),         // 8: spur.DescribeRequest
-	(*DescribeResponse)(nil),        // 9: spur.DescribeResponse
-	(*GetRepoRequest)(nil),          // 10: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),         // 11: spur.GetRepoResponse
-	(*ListReposRequest)(nil),        // 12: spur.ListReposRequest
-	(*ListReposResponse)(nil),       // 13: spur.ListReposResponse
-	(*ListReadableRequest)(nil),     // 14: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),    // 15: spur.ListReadableResponse
-	(*GetTeamRequest)(nil),          // 16: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 17: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 18: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 19: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 20: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 21: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 22: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 23: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 24: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 25: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 26: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 27: spur.PinRequest
-	(*GetMapRequest)(nil),           // 28: spur.GetMapRequest
-	(*Map)(nil),                     // 29: spur.Map
-	(*RepairTreeRequest)(nil),       // 30: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 31: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 32: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 33: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 34: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 35: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 36: spur.AccessPage
-	(*PastWord)(nil),                // 37: spur.PastWord
-	(*FollowRequest)(nil),           // 38: spur.FollowRequest
-	(*Updates)(nil),                 // 39: spur.Updates
-	(*Reports)(nil),                 // 40: spur.Reports
-	(*Feeders)(nil),                 // 41: spur.Feeders
-	(*NodeReport)(nil),              // 42: spur.NodeReport
-	(*ReplicaReport)(nil),           // 43: spur.ReplicaReport
-	(*Assignment)(nil),              // 44: spur.Assignment
-	(*SlicesRequest)(nil),           // 45: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 46: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 47: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 48: spur.PaceRequest
-	(*PaceResponse)(nil),            // 49: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 50: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 51: spur.EtcdMember
-	(*NodeStatus)(nil),              // 52: spur.NodeStatus
-	nil,                             // 53: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 54: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 55: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                 // 56: spur.Cluster
-	(*View)(nil),                    // 57: spur.View
-	(*Repo)(nil),                    // 58: spur.Repo
-	(*BundleRef)(nil),               // 59: spur.BundleRef
-	(*StoreMarker)(nil),             // 60: spur.StoreMarker
-	(*SetTeam)(nil),                 // 61: spur.SetTeam
-	(*FormerName)(nil),              // 62: spur.FormerName
-	(*AddToken)(nil),                // 63: spur.AddToken
-	(*Node)(nil),                    // 64: spur.Node
-	(*Placement)(nil),               // 65: spur.Placement
-	(*LostPush)(nil),                // 66: spur.LostPush
-	(*Checkpoint)(nil),              // 67: spur.Checkpoint
-	(*Renewal)(nil),                 // 68: spur.Renewal
-	(*Update)(nil),                  // 69: spur.Update
-	(*Command)(nil),                 // 70: spur.Command
-	(*Run)(nil),                     // 71: spur.Run
-	(*Result)(nil),                  // 72: spur.Result
-	(*Commit)(nil),                  // 73: spur.Commit
+	(*IdentifyRequest)(nil),         // 3: spur.IdentifyRequest
+	(*IdentifyResponse)(nil),        // 4: spur.IdentifyResponse
+	(*TokenOwner)(nil),              // 5: spur.TokenOwner
+	(*BeginRequest)(nil),            // 6: spur.BeginRequest
+	(*BeginResponse)(nil),           // 7: spur.BeginResponse
+	(*Lag)(nil),                     // 8: spur.Lag
+	(*Behind)(nil),                  // 9: spur.Behind
+	(*RepoName)(nil),                // 10: spur.RepoName
+	(*DescribeRequest)(nil),         // 11: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 12: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 13: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 14: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 15: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 16: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 17: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 18: spur.ListReadableResponse
+	(*GetTeamRequest)(nil),          // 19: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 20: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 21: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 22: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 23: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 24: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 25: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 26: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 27: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 28: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 29: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 30: spur.PinRequest
+	(*GetMapRequest)(nil),           // 31: spur.GetMapRequest
+	(*Map)(nil),                     // 32: spur.Map
+	(*RepairTreeRequest)(nil),       // 33: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 34: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 35: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 36: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 37: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 38: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 39: spur.AccessPage
+	(*PastWord)(nil),                // 40: spur.PastWord
+	(*FollowRequest)(nil),           // 41: spur.FollowRequest
+	(*Updates)(nil),                 // 42: spur.Updates
+	(*Reports)(nil),                 // 43: spur.Reports
+	(*Feeders)(nil),                 // 44: spur.Feeders
+	(*NodeReport)(nil),              // 45: spur.NodeReport
+	(*ReplicaReport)(nil),           // 46: spur.ReplicaReport
+	(*Assignment)(nil),              // 47: spur.Assignment
+	(*SlicesRequest)(nil),           // 48: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 49: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 50: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 51: spur.PaceRequest
+	(*PaceResponse)(nil),            // 52: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 53: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 54: spur.EtcdMember
+	(*NodeStatus)(nil),              // 55: spur.NodeStatus
+	nil,                             // 56: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 57: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 58: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                 // 59: spur.Cluster
+	(*View)(nil),                    // 60: spur.View
+	(*Repo)(nil),                    // 61: spur.Repo
+	(*BundleRef)(nil),               // 62: spur.BundleRef
+	(*StoreMarker)(nil),             // 63: spur.StoreMarker
+	(*SetTeam)(nil),                 // 64: spur.SetTeam
+	(*FormerName)(nil),              // 65: spur.FormerName
+	(*AddToken)(nil),                // 66: spur.AddToken
+	(*Node)(nil),                    // 67: spur.Node
+	(*Placement)(nil),               // 68: spur.Placement
+	(*LostPush)(nil),                // 69: spur.LostPush
+	(*Checkpoint)(nil),              // 70: spur.Checkpoint
+	(*Renewal)(nil),                 // 71: spur.Renewal
+	(*Update)(nil),                  // 72: spur.Update
+	(*Command)(nil),                 // 73: spur.Command
+	(*Run)(nil),                     // 74: spur.Run
+	(*Result)(nil),                  // 75: spur.Result
+	(*Commit)(nil),                  // 76: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
-	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	56, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	57, // 2: spur.BeginResponse.view:type_name -> spur.View
-	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
-	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
-	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
-	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	56, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	58, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	59, // 10: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	60, // 11: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	58, // 12: spur.ListReposResponse.repos:type_name -> spur.Repo
-	53, // 13: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	2,  // 14: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	58, // 15: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	54, // 16: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	61, // 17: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	62, // 18: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	63, // 19: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	25, // 20: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	56, // 21: spur.Map.cluster:type_name -> spur.Cluster
-	64, // 22: spur.Map.nodes:type_name -> spur.Node
-	65, // 23: spur.Map.placements:type_name -> spur.Placement
-	66, // 24: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	67, // 25: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	68, // 26: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	60, // 27: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	37, // 28: spur.AccessPage.history:type_name -> spur.PastWord
-	69, // 29: spur.Updates.list:type_name -> spur.Update
-	42, // 30: spur.Reports.list:type_name -> spur.NodeReport
-	64, // 31: spur.NodeReport.node:type_name -> spur.Node
-	43, // 32: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	66, // 33: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	56, // 34: spur.Assignment.cluster:type_name -> spur.Cluster
-	59, // 35: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	55, // 36: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	56, // 37: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 38: spur.ClusterStatus.lag:type_name -> spur.Lag
-	52, // 39: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	51, // 40: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	64, // 41: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 42: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 43: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 44: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 45: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 46: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 47: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	20, // 48: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	18, // 49: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	22, // 50: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	24, // 51: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	28, // 52: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	32, // 53: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	35, // 54: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	38, // 55: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 56: spur.Catalog.Health:input_type -> spur.Empty
-	70, // 57: spur.Catalog.Submit:input_type -> spur.Command
-	24, // 58: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	27, // 59: spur.Catalog.Pin:input_type -> spur.PinRequest
-	40, // 60: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 61: spur.Catalog.Status:input_type -> spur.Empty
-	48, // 62: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	30, // 63: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	31, // 64: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	34, // 65: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	70, // 66: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	27, // 67: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	24, // 68: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	45, // 69: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	71, // 70: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 71: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 72: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 73: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 74: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 75: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 76: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	21, // 77: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	19, // 78: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	23, // 79: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 80: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	29, // 81: spur.Catalog.GetMap:output_type -> spur.Map
-	33, // 82: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	36, // 83: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	39, // 84: spur.Catalog.Follow:output_type -> spur.Updates
-	50, // 85: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	72, // 86: spur.Catalog.Submit:output_type -> spur.Result
-	26, // 87: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 88: spur.Catalog.Pin:output_type -> spur.Empty
-	41, // 89: spur.Catalog.Report:output_type -> spur.Feeders
-	47, // 90: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	49, // 91: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	73, // 92: spur.Catalog.RepairTree:output_type -> spur.Commit
-	31, // 93: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	1,  // 94: spur.Catalog.FindObject:output_type -> spur.Empty
-	72, // 95: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	1,  // 96: spur.Catalog.RelayPin:output_type -> spur.Empty
-	26, // 97: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	46, // 98: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 99: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	71, // [71:100] is the sub-list for method output_type
-	42, // [42:71] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	5,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
+	2,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	59, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	60, // 3: spur.BeginResponse.view:type_name -> spur.View
+	8,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
+	10, // 5: spur.BeginResponse.named:type_name -> spur.RepoName
+	9,  // 6: spur.Lag.behind:type_name -> spur.Behind
+	10, // 7: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	2,  // 8: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	59, // 9: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	61, // 10: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	62, // 11: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	63, // 12: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	61, // 13: spur.ListReposResponse.repos:type_name -> spur.Repo
+	56, // 14: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	2,  // 15: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	61, // 16: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	57, // 17: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	64, // 18: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	65, // 19: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	66, // 20: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	28, // 21: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	59, // 22: spur.Map.cluster:type_name -> spur.Cluster
+	67, // 23: spur.Map.nodes:type_name -> spur.Node
+	68, // 24: spur.Map.placements:type_name -> spur.Placement
+	69, // 25: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	70, // 26: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	71, // 27: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	63, // 28: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	40, // 29: spur.AccessPage.history:type_name -> spur.PastWord
+	72, // 30: spur.Updates.list:type_name -> spur.Update
+	45, // 31: spur.Reports.list:type_name -> spur.NodeReport
+	67, // 32: spur.NodeReport.node:type_name -> spur.Node
+	46, // 33: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	69, // 34: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	59, // 35: spur.Assignment.cluster:type_name -> spur.Cluster
+	62, // 36: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	58, // 37: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	59, // 38: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	8,  // 39: spur.ClusterStatus.lag:type_name -> spur.Lag
+	55, // 40: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	54, // 41: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	67, // 42: spur.NodeStatus.node:type_name -> spur.Node
+	6,  // 43: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	11, // 44: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	13, // 45: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	15, // 46: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	17, // 47: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	19, // 48: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	23, // 49: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	21, // 50: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	25, // 51: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	3,  // 52: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	27, // 53: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	31, // 54: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	35, // 55: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	38, // 56: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	41, // 57: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 58: spur.Catalog.Health:input_type -> spur.Empty
+	73, // 59: spur.Catalog.Submit:input_type -> spur.Command
+	27, // 60: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	30, // 61: spur.Catalog.Pin:input_type -> spur.PinRequest
+	43, // 62: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 63: spur.Catalog.Status:input_type -> spur.Empty
+	51, // 64: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	33, // 65: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	34, // 66: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	37, // 67: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	73, // 68: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	30, // 69: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	27, // 70: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	48, // 71: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	74, // 72: spur.Trees.ReadRun:input_type -> spur.Run
+	7,  // 73: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	12, // 74: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	14, // 75: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	16, // 76: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	18, // 77: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	20, // 78: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	24, // 79: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	22, // 80: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	26, // 81: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	4,  // 82: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	1,  // 83: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	32, // 84: spur.Catalog.GetMap:output_type -> spur.Map
+	36, // 85: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	39, // 86: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	42, // 87: spur.Catalog.Follow:output_type -> spur.Updates
+	53, // 88: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	75, // 89: spur.Catalog.Submit:output_type -> spur.Result
+	29, // 90: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 91: spur.Catalog.Pin:output_type -> spur.Empty
+	44, // 92: spur.Catalog.Report:output_type -> spur.Feeders
+	50, // 93: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	52, // 94: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	76, // 95: spur.Catalog.RepairTree:output_type -> spur.Commit
+	34, // 96: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	1,  // 97: spur.Catalog.FindObject:output_type -> spur.Empty
+	75, // 98: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	1,  // 99: spur.Catalog.RelayPin:output_type -> spur.Empty
+	29, // 100: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	49, // 101: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 102: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	73, // [73:103] is the sub-list for method output_type
+	43, // [43:73] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -4323,14 +4489,14 @@ func file_cluster_proto_init() {
 	}
 	file_log_proto_init()
 	file_search_proto_init()
-	file_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -30,6 +30,7 @@ const (
 	Catalog_ListTeams_FullMethodName       = "/spur.Catalog/ListTeams"
 	Catalog_ListFormerNames_FullMethodName = "/spur.Catalog/ListFormerNames"
 	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
+	Catalog_Identify_FullMethodName        = "/spur.Catalog/Identify"
 	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
 	Catalog_GetMap_FullMethodName          = "/spur.Catalog/GetMap"
 	Catalog_GetCheckpoints_FullMethodName  = "/spur.Catalog/GetCheckpoints"
@@ -66,6 +67,7 @@ type CatalogClient interface {
 	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
 	ListFormerNames(ctx context.Context, in *ListFormerNamesRequest, opts ...grpc.CallOption) (*ListFormerNamesResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
@@ -188,6 +190,16 @@ func (c *catalogClient) ListTokens(ctx context.Context, in *ListTokensRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTokensResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyResponse)
+	err := c.cc.Invoke(ctx, Catalog_Identify_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -408,6 +420,7 @@ type CatalogServer interface {
 	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
 	ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
@@ -472,6 +485,9 @@ func (UnimplementedCatalogServer) ListFormerNames(context.Context, *ListFormerNa
 }
 func (UnimplementedCatalogServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedCatalogServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedCatalogServer) AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitPush not implemented")
@@ -706,6 +722,24 @@ func _Catalog_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListTokens(ctx, req.(*ListTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Identify(ctx, req.(*IdentifyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1062,6 +1096,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTokens",
 			Handler:    _Catalog_ListTokens_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Catalog_Identify_Handler,
 		},
 		{
 			MethodName: "AwaitPush",

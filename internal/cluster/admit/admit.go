@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/spur-search/spur/internal/base/cost"
 )
 
@@ -47,8 +45,6 @@ type Need struct {
 // Queue is safe for concurrent use.
 type Queue struct {
 	names *names
-	// refused holds the hashes of tokens that got 401 lately. It only picks their line: the catalog still judges each request.
-	refused *lru.Cache[string, struct{}]
 	// memory is what all tickets may hold together, and what requests for memory alone may hold is less by reserved.
 	memory, reserved int64
 
@@ -84,8 +80,7 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		names: byTokenHash[Caller](), refused: byTokenHash[struct{}](),
-		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
+		names: newNames(), policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }

@@ -20,17 +20,9 @@ const (
 	pusherPrefix  = "pusher:"
 )
 
-// Checker owns the work of checking a token that the queue doesn't know. Its user isn't known yet, so it goes by the address.
-// Anyone can make tokens up, or keep trying a dead one. So those wait apart from the ones that the cluster has issued.
-func (q *Queue) Checker(who *wire.Credentials, issued bool, address string) Caller {
-	line := " (other tokens)"
-	switch {
-	case q.refused.Contains(string(who.GetTokenHash())):
-		line = " (refused tokens)"
-	case issued:
-		line = " (issued tokens)"
-	}
-	return Caller(addressPrefix + address + line)
+// RefusedTokens owns the requests from an address whose tokens aren't valid. They use up nothing of its callers with no token.
+func RefusedTokens(address string) Caller {
+	return Caller(addressPrefix + address + " (refused tokens)")
 }
 
 // Writes reports whether the caller is the admin, or was last seen with a token that can push.
@@ -44,8 +36,8 @@ func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
 // names holds the callers of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
 type names = lru.Cache[string, Caller]
 
-func byTokenHash[V any]() *lru.Cache[string, V] {
-	cache, _ := lru.New[string, V](100_000) // It fails only for a size under 1.
+func newNames() *names {
+	cache, _ := lru.New[string, Caller](100_000) // It fails only for a size under 1.
 	return cache
 }
 
@@ -71,9 +63,9 @@ func (q *Queue) Knows(who *wire.Credentials) bool {
 }
 
 // Learn notes whom the catalog found for a request's token.
-func (q *Queue) Learn(who *wire.Credentials, found *wire.BeginResponse) {
+func (q *Queue) Learn(who *wire.Credentials, found *wire.TokenOwner) {
 	prefix := userPrefix
-	if len(found.PushOwners) > 0 {
+	if found.Pushes {
 		prefix = pusherPrefix
 	}
 	q.names.Add(string(who.TokenHash), Caller(prefix+found.User))
@@ -81,7 +73,5 @@ func (q *Queue) Learn(who *wire.Credentials, found *wire.BeginResponse) {
 
 // Forget undoes Learn, for a token that has been refused.
 func (q *Queue) Forget(who *wire.Credentials) {
-	hash := string(who.GetTokenHash())
-	q.refused.Add(hash, struct{}{})
-	q.names.Remove(hash)
+	q.names.Remove(string(who.GetTokenHash()))
 }

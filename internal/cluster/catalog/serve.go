@@ -107,6 +107,11 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })
 }
 
+// Identify implements wire.CatalogServer.
+func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.IdentifyResponse, error) { return v.Identify(req, time.Now()), nil })
+}
+
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {

@@ -56,7 +56,7 @@ func (s *Server) identify(c *call) (err error) {
 		return err
 	}
 	if cookie != "" {
-		c.byCookie, c.stamped = true, cookie.stampedPart()
+		c.byCookie = true
 		c.caller, err = s.sessionCredentials(c, cookie)
 		return err
 	}
@@ -67,7 +67,7 @@ func (s *Server) identify(c *call) (err error) {
 // identifyToken sets c.caller. It checks the admin token, and a JWT, which it returns. Any other token is the catalog's to check.
 func (s *Server) identifyToken(c *call, token string) (*verifiedJWT, error) {
 	token = strings.TrimSpace(token)
-	c.tokenHash, c.stamped = hashToken(token), token
+	c.tokenHash = hashToken(token)
 	switch {
 	case s.cfg.Admin.has(c.tokenHash):
 		c.caller = &wire.Credentials{Admin: true}

@@ -54,8 +54,6 @@ type call struct {
 	caller *wire.Credentials
 	// tokenHash is that of the token that caller came from, unless that was a cookie.
 	tokenHash [sha256.Size]byte
-	// stamped is the part of the token or the cookie that has the cluster's stamp, if the cluster has issued it.
-	stamped string
 	// byCookie says that caller came from the session cookie.
 	byCookie bool
 	// pushOwners is set if the caller's token can only push, and the route is for pushers.

@@ -112,7 +112,7 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 
 	c.cfg = Config{
 		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Store: store, Trees: tree.NewStore(store, 1<<24),
-		Survey: shards.Survey, Admin: adminTokens(t, root), Signer: trust.Signer, Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
+		Survey: shards.Survey, Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
 	for _, change := range changes {
 		change(&c.cfg)

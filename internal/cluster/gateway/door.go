@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -141,18 +142,19 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 	if err != nil {
 		return err
 	}
-	c.account = s.cfg.Queue.Checker(c.caller, s.cfg.Signer.Stamped(c.stamped), address)
-	if err := s.takeTurn(c, cost.Request); err != nil {
-		return err
-	}
-	defer c.endTurn()
 	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
-	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller})
+	owner, err := s.newTokens.ownerOf(ctx, c.caller.TokenHash)
 	if err != nil {
 		return err
 	}
-	s.cfg.Queue.Learn(c.caller, begun)
+	if !owner.Live {
+		// The refusal takes a turn, which slows a flood. It is the answer even if no turn comes.
+		c.account = admit.RefusedTokens(address)
+		_ = s.takeTurn(c, cost.Request)
+		return state.ErrNoToken()
+	}
+	s.cfg.Queue.Learn(c.caller, owner)
 	return nil
 }
 

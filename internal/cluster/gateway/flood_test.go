@@ -4,20 +4,23 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/caller"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // floodSize is more calls than the queue lets one caller have in flight.
@@ -28,8 +31,8 @@ type stuckCatalog struct {
 	Catalog
 	end <-chan struct{}
 	// While it is set, every token is the flood's but those with these hashes.
-	spared atomic.Pointer[[]string]
-	stuck  atomic.Int32
+	spared            atomic.Pointer[[]string]
+	stuck, identified atomic.Int32
 }
 
 func (s *stuckCatalog) hold() {
@@ -37,11 +40,26 @@ func (s *stuckCatalog) hold() {
 	<-s.end
 }
 
+func (s *stuckCatalog) isFloods(hash []byte) bool {
+	spared := s.spared.Load()
+	return spared != nil && len(hash) > 0 && !slices.Contains(*spared, string(hash))
+}
+
 func (s *stuckCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	if spared, hash := s.spared.Load(), req.Credentials.GetTokenHash(); spared != nil && len(hash) > 0 && !slices.Contains(*spared, string(hash)) {
+	if s.isFloods(req.Credentials.GetTokenHash()) {
 		s.hold()
 	}
 	return s.Catalog.Begin(ctx, req)
+}
+
+// Identify can't keep a flood's tokens without the others of the call, so it only counts them.
+func (s *stuckCatalog) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	for _, hash := range req.TokenHashes {
+		if s.isFloods(hash) {
+			s.identified.Add(1)
+		}
+	}
+	return s.Catalog.Identify(ctx, req)
 }
 
 func (s *stuckCatalog) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
@@ -57,7 +75,7 @@ func startForFlood(t *testing.T) (*cluster, *stuckCatalog) {
 	return c, catalog
 }
 
-// flood returns once each of its requests is in the catalog or in the queue.
+// flood returns once each of its requests has come to the catalog, or is in the queue.
 func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token func(int) string) {
 	var hashes []string
 	for _, secret := range spared {
@@ -69,7 +87,8 @@ func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token fun
 		c.begin(token(i), line, 0, "")
 	}
 	c.eventually(func() bool {
-		return int(s.stuck.Load())+c.cfg.Queue.State().Waiting+c.server.writersPlaces.State().Waiting >= floodSize
+		held := int(s.stuck.Load()) + c.cfg.Queue.State().Waiting + c.server.writersPlaces.State().Waiting
+		return held >= floodSize || s.identified.Load() >= floodSize
 	})
 }
 
@@ -88,23 +107,22 @@ func TestAFloodOfMadeUpTokensHoldsUpNoNewToken(t *testing.T) {
 	valid := c.token("ann")
 	session := c.signIn(c.token("bob"))
 	cookie := strings.TrimPrefix(session[1], cookieName+"=")
-	forger := rpc.NewSigner("another secret")
-	catalog.flood(c, []string{valid, cookie}, "GET /api/v1/session", func(int) string { return forger.Stamp(tokenPrefix + rand.Text()) })
+	catalog.flood(c, []string{valid, cookie}, "GET /api/v1/session", func(int) string { return tokenPrefix + rand.Text() })
 	c.ok(valid, "GET session", "")
 	c.ok("", "GET session", "", session...)
 }
 
-func TestAFloodOfMadeUpTokensHoldsUpNoTokenOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a flood of made-up tokens gets an unstamped one from the same address 429 at its first use")
-	c, catalog := startForFlood(t)
-	unstamped := tokenPrefix + rand.Text()
-	hash := hashToken(unstamped)
-	add := &wire.AddToken{Hash: hash[:], User: "ann", ExpiresMs: time.Now().Add(time.Hour).UnixMilli()}
-	_, err := caller.Write(t.Context(), catalog, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, context.Context.Err)
+func TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress(t *testing.T) {
+	c := start(t)
+	valid := c.token("ann")
+	whole, err := c.cfg.Queue.Enter(t.Context(), admit.RefusedTokens("127.0.0.1"), admit.Need{Work: time.Second, Local: true})
 	require.NoError(t, err)
-	catalog.flood(c, []string{unstamped}, "GET /api/v1/session", func(int) string { return tokenPrefix + rand.Text() })
-	c.ok(unstamped, "GET session", "")
+	defer whole.Leave()
+	for range floodSize {
+		c.begin(tokenPrefix+rand.Text(), "GET /api/v1/session", 0, "")
+	}
+	c.eventually(func() bool { return c.cfg.Queue.State().Waiting == floodSize })
+	c.ok(valid, "GET session", "")
 }
 
 func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
@@ -170,30 +188,34 @@ func TestAGrantThatWaitsHoldsNoPlace(t *testing.T) {
 	}
 }
 
-// silentCatalog answers no check of a token, and says how long each was given.
+// silentCatalog answers no check of a token.
 type silentCatalog struct {
 	Catalog
-	given chan time.Duration
+	end <-chan struct{}
 }
 
-func (s silentCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	if len(req.Credentials.GetTokenHash()) == 0 {
-		return s.Catalog.Begin(ctx, req)
-	}
-	deadline, _ := ctx.Deadline()
-	s.given <- time.Until(deadline)
-	return nil, api.Errorf(api.CodeUnavailable, "Try again.", "no catalog answers")
+func (s silentCatalog) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	<-s.end
+	return nil, context.Canceled
 }
 
 func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
-	given := make(chan time.Duration, 1)
-	c := start(t, func(cfg *Config) { cfg.Catalog = silentCatalog{cfg.Catalog, given} })
-	for _, route := range []string{"search", "count"} {
-		c.refused(api.CodeUnavailable, "new", "GET "+route+"?q=word&timeout_ms=600", "")
-		require.LessOrEqual(t, <-given, 600*time.Millisecond)
-		c.refused(api.CodeUnavailable, "new", "POST "+route, `{"query": "word", "timeout_ms": 600}`)
-		require.LessOrEqual(t, <-given, 600*time.Millisecond)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		catalog := silentCatalog{end: t.Context().Done()}
+		server := New(Config{Catalog: catalog, Queue: admit.New(), Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		for _, path := range []string{"/api/v1/search", "/api/v1/count"} {
+			for _, request := range []*http.Request{
+				httptest.NewRequest(http.MethodGet, path+"?q=word&timeout_ms=600", nil),
+				httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"query": "word", "timeout_ms": 600}`)),
+			} {
+				request.Header.Set("Authorization", "Bearer new")
+				answer, began := httptest.NewRecorder(), time.Now()
+				server.ServeHTTP(answer, request)
+				require.Equal(t, http.StatusServiceUnavailable, answer.Code)
+				require.LessOrEqual(t, time.Since(began), 600*time.Millisecond)
+			}
+		}
+	})
 }
 
 // slowTeams keeps every read of a team.

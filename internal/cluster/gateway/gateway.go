@@ -27,7 +27,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -42,6 +41,7 @@ type Catalog interface {
 	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
 	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
 	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
+	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
 	Health(context.Context) []*wire.CatalogHealth
 }
@@ -70,8 +70,6 @@ type Config struct {
 	Trees    *tree.Store
 
 	Admin *AdminTokens
-	// Signer stamps tokens and cookies. A stamp gives no rights, only a line apart from made-up tokens.
-	Signer *rpc.Signer
 	// JWT is nil unless the code host signs users in.
 	JWT *JWTVerifier
 	// TrustedProxies are believed when they say whom they forward for.
@@ -99,6 +97,7 @@ type Server struct {
 	readersRoom, writersRoom *admit.Queue
 	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
 	writersPlaces *admit.Queue
+	newTokens     *tokenChecker
 	// served holds the API's routes and the mounted ones.
 	served []route
 	// readiness lets concurrent checks share one call to the catalog.
@@ -179,6 +178,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), started: time.Now()}
 	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
 	s.writersPlaces = admit.NewRoom(writersCalls)
+	s.newTokens = newTokenChecker(cfg.Catalog)
 	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	for _, r := range routes {

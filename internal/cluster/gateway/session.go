@@ -43,12 +43,6 @@ func (cookie sessionCookie) opensWith(id string) bool {
 	return strings.HasSuffix(secret, lockOf(id))
 }
 
-// stampedPart returns what comes before the lock.
-func (cookie sessionCookie) stampedPart() string {
-	part, _, _ := strings.Cut(string(cookie), "-")
-	return part
-}
-
 const (
 	byAdmin = "admin"
 	byKey   = "key"
@@ -125,7 +119,7 @@ func (s *Server) signIn(c *call) error {
 		return err
 	}
 	id := rand.Text()
-	secret := s.cfg.Signer.Stamp(rand.Text()) + lockOf(id)
+	secret := rand.Text() + lockOf(id)
 	cookie := sessionCookie(secret)
 	row := &wire.AddToken{User: session.User, Parent: c.tokenHash[:], ExpiresMs: c.began.Add(sessionLife).UnixMilli(), LifeMs: sessionLife.Milliseconds()}
 	switch {

@@ -21,8 +21,8 @@ const (
 	defaultTokenSeconds = 3600
 )
 
-// issuedToken matches what createToken makes, and what earlier releases made, which has no stamp.
-var issuedToken = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{26}([A-Z2-7]{16})?$`)
+// issuedToken matches what createToken makes.
+var issuedToken = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{26}$`)
 
 // hashToken names a token wherever one is given. It leaves out the line end that a token from a file has.
 func hashToken(token string) [sha256.Size]byte {
@@ -61,7 +61,7 @@ func (s *Server) createToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	token := s.cfg.Signer.Stamp(tokenPrefix + rand.Text())
+	token := tokenPrefix + rand.Text()
 	hash := hashToken(token)
 	lifeMs := 1000 * seconds
 	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + lifeMs, LifeMs: lifeMs, PushOwners: owners}

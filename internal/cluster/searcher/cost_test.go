@@ -191,7 +191,7 @@ func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
 			go func() {
 				request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
 				who := &wire.Credentials{TokenHash: []byte{i}}
-				searcher.Queue.Learn(who, &wire.BeginResponse{User: "flooder"}) // The gateway does, before any handler.
+				searcher.Queue.Learn(who, &wire.TokenOwner{User: "flooder"}) // The gateway does, before any handler.
 				_, _ = searcher.Search(t.Context(), who, request, &blobList{})
 			}()
 			synctest.Wait()

@@ -158,6 +158,11 @@ func (c *Client) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	return read(ctx, c, wire.CatalogClient.ListTokens, req)
 }
 
+// Identify says whose some tokens are.
+func (c *Client) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	return readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Identify, req)
+}
+
 // GetCheckpoints lists a shard's checkpoints.
 func (c *Client) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return read(ctx, c, wire.CatalogClient.GetCheckpoints, req)

@@ -133,6 +133,16 @@ func (v *View) liveToken(hash []byte, at time.Time) *wire.AddToken {
 	return token
 }
 
+// Identify says whose some tokens are.
+func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyResponse {
+	resp := &wire.IdentifyResponse{}
+	for _, hash := range req.TokenHashes {
+		token := v.liveToken(hash, at)
+		resp.Owners = append(resp.Owners, &wire.TokenOwner{Live: token != nil, User: token.GetUser(), Pushes: len(token.GetPushOwners()) > 0})
+	}
+	return resp
+}
+
 // identify says who presents the credentials.
 func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	if len(c.GetTokenHash()) == 0 {
@@ -140,12 +150,13 @@ func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	}
 	token := v.liveToken(c.TokenHash, at)
 	if token == nil {
-		return caller{}, errNoToken()
+		return caller{}, ErrNoToken()
 	}
 	return caller{user: token.User, pushOwners: token.PushOwners}, nil
 }
 
-func errNoToken() *api.Error {
+// ErrNoToken refuses a token that isn't live.
+func ErrNoToken() *api.Error {
 	return api.Errorf(api.CodeUnauthenticated, "Ask the code host for a new token, or sign in again.", "the token is unknown or has expired")
 }
 
@@ -157,7 +168,7 @@ func (t *txn) checkToken(cmd *wire.Command) *api.Error {
 	}
 	token := t.liveToken(cmd.ByToken, time.UnixMilli(t.batch.TimeMs))
 	if token == nil {
-		return errNoToken()
+		return ErrNoToken()
 	}
 	accept := cmd.GetAccept()
 	if accept == nil {
