@@ -10,9 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
-	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/searcher"
@@ -45,17 +43,7 @@ const (
 )
 
 const (
-	// roomBytes is the memory for bodies, lists, tool calls and large answers. Those who write have so much, and all others as much again.
-	roomBytes = 256 << 20
-	// freeBytes of a body or an answer need no room, being of the order of a connection's own buffers.
-	freeBodyBytes, freeAnswerBytes = 16 << 10, 256 << 10
-	// bodyGrowth is the most memory that a byte of JSON takes once it is decoded, as in a list of short names.
-	bodyGrowth = 8
-
-	listingWork, listingMemory   = 5 * time.Millisecond, 1 << 20
-	toolCallWork, toolCallMemory = 2 * time.Millisecond, 4 << 20
-	// teamMemory holds the most members with the longest names. Nothing tells a team's size before it is read.
-	teamMemory = 64 << 20
+	listingWork, toolCallWork = 5 * time.Millisecond, 2 * time.Millisecond
 	// toolPageBytes ends a page for a tool call, which holds all of it, decoded, to show 60 kB.
 	toolPageBytes = 512 << 10
 
@@ -88,18 +76,21 @@ func (s *Server) admit(c *call, route route) error {
 	if err := c.readBody(route); err != nil {
 		return err
 	}
+	if err := c.takeRoom(route.roomFor(0)); err != nil {
+		return err
+	}
 	switch route.load {
 	case brief:
 		return s.takeBriefTurn(c, route)
 	case wholeTeam:
-		if err := c.takeRoom(teamMemory); err != nil {
+		if err := s.takeTeamRoom(c); err != nil {
 			return err
 		}
 		return s.takeBriefTurn(c, route)
 	case listing:
-		return s.takeRoomAndTurn(c, listingMemory, listingWork)
+		return s.takeTurn(c, listingWork)
 	case toolCall:
-		return s.takeRoomAndTurn(c, toolCallMemory, toolCallWork)
+		return s.takeTurn(c, toolCallWork)
 	case webPage:
 		return s.takeTurn(c, cost.Request+editWork(c.r.URL.Query()))
 	}
@@ -206,86 +197,6 @@ func (s *Server) takeBriefTurn(c *call, route route) error {
 		return err
 	}
 	c.endTurn = sync.OnceFunc(place.Leave)
-	return nil
-}
-
-func (s *Server) takeRoomAndTurn(c *call, memory int64, work time.Duration) error {
-	if err := c.takeRoom(memory); err != nil {
-		return err
-	}
-	return s.takeTurn(c, work)
-}
-
-// takeRoom waits for memory, which the request holds to its end. All that one request takes must fit in its caller's share.
-func (c *call) takeRoom(memory int64) error {
-	ctx, cancel := context.WithTimeout(c.r.Context(), doorPatience)
-	defer cancel()
-	account := c.account
-	if c.account.Writes() && memory > 2*limits.CommandBytes*bodyGrowth {
-		account += admit.Caller(" " + c.r.Method + " (large)") // A removal of readers must not wait in line behind whole teams.
-	}
-	ticket, err := c.room.Enter(ctx, account, admit.Need{Memory: min(memory, roomBytes/4)})
-	if err != nil {
-		return err
-	}
-	c.held = append(c.held, ticket)
-	return nil
-}
-
-// holdAnswer takes room for an answer that must wait for its reader, unless the request has room already.
-func (c *call) holdAnswer(answer []byte) error {
-	if len(answer) <= freeAnswerBytes || len(c.held) > 0 {
-		return nil
-	}
-	return c.takeRoom(int64(cap(answer)))
-}
-
-// readBody reads all of the body, even one that the handler will ignore. Otherwise net/http would wait for it at the answer's first byte.
-func (c *call) readBody(route route) error {
-	if c.read {
-		return nil
-	}
-	limit := int64(limits.ReadRequestBytes)
-	if route.who >= adminReader {
-		limit = limits.RequestBytes
-	}
-	tooLarge := func() error {
-		return api.Errorf(api.CodeTooLarge, "Send less in one request.", "the body is over %d MiB", limit>>20)
-	}
-	expected := c.r.ContentLength
-	if expected > limit {
-		return tooLarge()
-	}
-	if expected < 0 {
-		expected = limit
-	}
-	body := new(bytes.Buffer)
-	if err := c.readInto(body, freeBodyBytes); err != nil {
-		return err
-	}
-	if !c.read {
-		if err := c.takeRoom(expected * bodyGrowth); err != nil {
-			return err
-		}
-		body.Grow(int(expected))
-		if err := c.readInto(body, limit+1-int64(body.Len())); err != nil {
-			return err
-		}
-	}
-	if int64(body.Len()) > limit {
-		return tooLarge()
-	}
-	c.body = body.Bytes()
-	return nil
-}
-
-// readInto counts as one wait for the client, so that a trickle keeps its memory no better than silence does.
-func (c *call) readInto(body *bytes.Buffer, most int64) error {
-	c.client.Await()
-	defer c.client.Resume()
-	if _, err := body.ReadFrom(io.LimitReader(c, most)); err != nil {
-		return api.Errorf(api.CodeInvalidRequest, "Send the whole request again.", "the body can't be read: %v", err)
-	}
 	return nil
 }
 

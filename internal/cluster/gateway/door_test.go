@@ -37,6 +37,11 @@ func requestLine(r route) string {
 
 // begin sends the start of a request on a connection of its own, and reads nothing.
 func (c *cluster) begin(token, line string, length int, body string) net.Conn {
+	return c.beginWith(token, line, fmt.Sprint("Content-Length: ", length), body)
+}
+
+// beginWith takes the header that says how the body ends.
+func (c *cluster) beginWith(token, line, framing, body string) net.Conn {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(c.url, "http://"))
 	require.NoError(c, err)
 	c.Cleanup(func() { conn.Close() })
@@ -45,14 +50,18 @@ func (c *cluster) begin(token, line string, length int, body string) net.Conn {
 	if token != "" {
 		headers += "Authorization: Bearer " + token + "\r\n"
 	}
-	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", line, headers, length, body)
+	_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\n%s%s\r\n\r\n%s", line, headers, framing, body)
 	require.NoError(c, err)
 	return conn
 }
 
 // exchange sends a whole request, which the API's description needn't know.
 func (c *cluster) exchange(token, line, body string) (status int, answer string) {
-	resp, err := http.ReadResponse(bufio.NewReader(c.begin(token, line, len(body), body)), nil)
+	return c.answerOn(c.begin(token, line, len(body), body))
+}
+
+func (c *cluster) answerOn(conn net.Conn) (status int, answer string) {
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	require.NoError(c, err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)

@@ -239,7 +239,7 @@ func TestFewRequestsHoldAWholeTeamAtOnce(t *testing.T) {
 		for range requests {
 			c.begin(root, line, len(body), body)
 		}
-		c.eventually(func() bool { return int(catalog.stuck.Load())+c.server.writersRoom.State().Waiting == requests })
+		c.eventually(func() bool { return int(catalog.stuck.Load())+c.server.teamsRoom.State().Waiting == requests })
 		require.LessOrEqual(t, int(catalog.stuck.Load()), 2, line)
 		c.ok(root, "PATCH teams/t", `{"remove": ["u1"]}`)
 	}

@@ -113,7 +113,7 @@ func (s *Server) patchTeam(c *call) error {
 // patchByDraft replaces a team with a changed copy. The copy is brought up to date before each attempt,
 // and an attempt is dropped if the team is written after that. So it undoes no other write.
 func (s *Server) patchByDraft(c *call, change *wire.ChangeTeam) error {
-	if err := c.takeRoom(teamMemory); err != nil {
+	if err := s.takeTeamRoom(c); err != nil {
 		return err
 	}
 	next := s.newDraft(c, change.Name)

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+)
+
+// sendTogether has so many requests all wait for a room, and then lets them in at once. It returns their answers.
+func (c *cluster) sendTogether(room *admit.Queue, requests int, begin func(i int) net.Conn) (answers []string) {
+	all, err := room.Enter(c.Context(), "another", admit.Need{Memory: roomBytes})
+	require.NoError(c, err)
+	var conns []net.Conn
+	for i := range requests {
+		conns = append(conns, begin(i))
+	}
+	c.eventually(func() bool { return room.State().Waiting == requests })
+	all.Leave()
+	for _, conn := range conns {
+		status, answer := c.answerOn(conn)
+		require.Equal(c, http.StatusOK, status, answer)
+		answers = append(answers, answer)
+	}
+	return answers
+}
+
+func (c *cluster) sendChunked(token, line, body string) net.Conn {
+	return c.beginWith(token, line, "Transfer-Encoding: chunked", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body))
+}
+
+func TestLongChangesOfTeamsDoNotWaitForEachOthersRoom(t *testing.T) {
+	c := start(t)
+	names := make([]string, state.MembersAtOnce+1)
+	for i := range names {
+		names[i] = fmt.Sprintf(`"member-number-%05d"`, i)
+	}
+	list := "[" + strings.Join(names, ",") + "]"
+	const teams = 4
+	for i := range teams {
+		c.ok(root, fmt.Sprint("PUT teams/t", i), `{"members": `+list+"}")
+	}
+	change := `{"remove": ` + list + "}"
+	c.sendTogether(c.server.writersRoom, teams, func(i int) net.Conn {
+		return c.sendChunked(root, fmt.Sprint("PATCH /api/v1/teams/t", i), change)
+	})
+}
+
+func TestToolCallsDoNotWaitForEachOthersRoom(t *testing.T) {
+	const listRepos = `{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "list_repos", "arguments": {}}}`
+	const calls = roomBytes/2/toolCallMemory + 16
+	c := start(t)
+	c.pushPublic(map[string]string{"f": "word\n"})
+	for _, begin := range []func(int) net.Conn{
+		func(int) net.Conn { return c.begin("", "POST /mcp", len(listRepos), listRepos) },
+		func(int) net.Conn {
+			return c.sendChunked("", "POST /mcp", listRepos+strings.Repeat(" ", freeBodyBytes))
+		},
+	} {
+		answers := c.sendTogether(c.server.readersRoom, calls, begin)
+		for _, answer := range answers {
+			require.Contains(t, answer, "o/r")
+		}
+	}
+}
+
+func TestAChunkedBodyKeepsOnlyTheRoomThatItNeeds(t *testing.T) {
+	catalog := &stuckCatalog{end: t.Context().Done()}
+	c := start(t, func(cfg *Config) { catalog.Catalog = cfg.Catalog; cfg.Catalog = silentLeader{catalog} })
+	const changes = 10
+	change := `{"remove": ["ann"]}` + strings.Repeat(" ", freeBodyBytes)
+	for range changes {
+		c.sendChunked(root, "PATCH /api/v1/teams/t", change)
+	}
+	c.eventually(func() bool { return catalog.stuck.Load() == changes })
+	require.EqualValues(t, changes*len(change)*bodyGrowth, c.server.writersRoom.State().Memory)
+}
