@@ -14,7 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A small push, which is 99 in 100, waits for nothing but a core, room for its body and its group. A large
+// A small push, which is 99 in 100, waits for nothing but a core, room among the small ones and its group. A large
 // one first waits for shards to catch up, then reserves its memory in one step.
 // While it waits for a slow client, it keeps only what that client has sent.
 const (
@@ -25,12 +25,20 @@ const (
 	memoryPerFile = 96
 	// While its client is slow, it keeps the chunk that is arriving and the buffers of its run.
 	memoryWhileSlow = 3 * chunkBytes
-	// The next three are held while a client sends. So one sender may have only half of each, and loses its part to another if it stalls.
+	// smallWorkBudget is for small pushes that need over freeWork for the stored tree and their operations.
+	// A short body may remove every file of a tree, or make its runs merge.
+	smallWorkBudget, freeWork = 256 << 20, 128 << 10
+	// memoryPerOp is what an operation with an ordinary path takes in an open bundle.
+	memoryPerOp = 256 + limits.OrdinaryPathBytes
+
+	// The next four are held while a client sends. So one sender may have only half of each, and loses its part to another if it stalls.
 	//
-	// windowBudget is for the zstd decoders of bodies over freeWindow: a sender's half is 192 from Spur's own client, or 24 at zstd's usual most.
-	windowBudget = 384 << 20
+	// windowBudget is for the zstd decoders of bodies over freeWindow: a sender's half is 128 from Spur's own client, or 16 at zstd's usual most.
+	windowBudget = 256 << 20
 	// firstChunkBudget is for the first chunk of a body, from freeChunk bytes on. One that is still arriving holds firstChunkMemory.
-	firstChunkBudget, firstChunkMemory, freeChunk = 384 << 20, 3 * chunkBytes, 64 << 10
+	firstChunkBudget, firstChunkMemory, freeChunk = 256 << 20, 3 * chunkBytes, 64 << 10
+	// largeBodyBudget takes over from those two once a push is known to be large: a sender's half is 64 from Spur's own client.
+	largeBodyBudget = 512 << 20
 	// spoolBudget is for the long lines on disk. One line at a time may go on without it, or lines that had half arrived would block each other.
 	spoolBudget = 1536 << 20
 
@@ -75,9 +83,6 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 	return nil
 }
 
-// largePushes stands for their senders, once they are known to be large.
-const largePushes admit.Caller = "large pushes"
-
 // account is a push, as the budgets that are shared between senders know it.
 type account struct {
 	ctx     context.Context
@@ -89,12 +94,10 @@ func accountOf(ctx context.Context, sender Sender) account {
 	return account{ctx, admit.Caller("token " + string(sender.TokenHash)), time.Now()}
 }
 
-// setAside moves so many bytes of a budget from a ticket, which it ends, to the share of all large pushes. It doesn't wait.
-func (a account) setAside(budget *admit.Queue, ticket *admit.Ticket, bytes int64) (*admit.Ticket, error) {
+// move takes so many bytes of another budget in place of a ticket, which it ends.
+func (a account) move(ticket *admit.Ticket, to *admit.Queue, bytes int64) (*admit.Ticket, error) {
 	defer ticket.Leave()
-	now, cancel := context.WithCancel(a.ctx)
-	cancel()
-	return account{ctx: now, sender: largePushes}.reserve(budget, bytes, "large pushes")
+	return a.reserveAtOnce(to, bytes, "large pushes")
 }
 
 // reserve waits for so many bytes of a budget that other things of this kind are using.
@@ -108,12 +111,12 @@ func (a account) reserve(budget *admit.Queue, bytes int64, kind string) (*admit.
 	return ticket, nil
 }
 
-// takePlace counts a push as in progress. It waits only as long as it takes to drop another sender's stalled one.
-func (a account) takePlace(places *admit.Queue) (*admit.Ticket, error) {
+// reserveAtOnce waits only as long as it takes to drop another sender's stalled push.
+func (a account) reserveAtOnce(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error) {
 	const patience = 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
-	return account{ctx: ctx, sender: a.sender}.reserve(places, 1, "pushes")
+	return account{ctx: ctx, sender: a.sender}.reserve(budget, bytes, kind)
 }
 
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
@@ -128,8 +131,31 @@ func (p *push) pace(ctx context.Context, arrived time.Time) error {
 	return ctx.Err()
 }
 
-// admit waits until a large push may go on. It must then end with holdOnly(0).
-func (p *push) admit(ctx context.Context, lines *lineReader) error {
+// admitSmall waits until a small push may go on. It must then end with endSmallWork.
+func (p *push) admitSmall(from account) (err error) {
+	stored := p.in.cfg.Trees.Open(p.last.GetTree())
+	need := p.header.Files*memoryPerOp + stored.ApplyMemory(p.header.Files)
+	if p.old.sweep {
+		need += stored.ScanMemory() + p.old.memory()
+	}
+	if p.header.Full {
+		need += p.old.tree.Entries()*memoryPerOp + int(p.last.GetOverlength())
+	}
+	if need > freeWork {
+		// It stores what it has gathered as a large push does, so it never takes more than one.
+		p.smallWork, err = from.reserve(p.in.smallWork, int64(min(need, memoryPerPush)), "pushes")
+	}
+	return err
+}
+
+func (p *push) endSmallWork() {
+	if p.smallWork != nil {
+		p.smallWork.Leave()
+	}
+}
+
+// admitLarge waits until a large push may go on. It must then end with holdOnly(0).
+func (p *push) admitLarge(ctx context.Context, lines *lineReader) error {
 	if err := lines.standAside(); err != nil {
 		return err
 	}

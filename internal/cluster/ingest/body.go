@@ -144,16 +144,16 @@ func (r *lineReader) next() (*chunk, error) {
 	return c, nil
 }
 
-// standAside moves the first chunk and the window of a large push out of its sender's share, so that no small push waits for a large one.
+// standAside moves the first chunk and the window of a large push to their own budget, so that no small push waits for a large one.
 func (r *lineReader) standAside() (err error) {
 	if r.aside {
 		return nil
 	}
 	r.aside = true
 	if r.first != nil {
-		r.first, err = r.from.setAside(r.budgets.firstChunks, r.first, r.firstMemory)
+		r.first, err = r.from.move(r.first, r.budgets.largeBodies, r.firstMemory)
 	}
-	return cmp.Or(err, r.window.standAside())
+	return cmp.Or(err, r.window.moveTo(r.budgets.largeBodies))
 }
 
 // releaseFirst may be called again.

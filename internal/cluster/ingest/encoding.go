@@ -44,7 +44,7 @@ func (in *Ingester) decompress(window *window, body io.Reader, encoding string) 
 	return nil, nil, api.Errorf(api.CodeInvalidRequest, "Use gzip, zstd or none.", "the Content-Encoding %.40q isn't supported", encoding)
 }
 
-// window is a zstd body's part of windowBudget. Any other body's is empty.
+// window is a zstd body's part of windowBudget, or of largeBodyBudget. Any other body's is empty.
 type window struct {
 	budget *admit.Queue
 	from   account
@@ -58,11 +58,11 @@ func (w *window) reserve(bytes int64) (err error) {
 	return err
 }
 
-// standAside charges it to large pushes from now on.
-func (w *window) standAside() (err error) {
-	w.from.sender = largePushes
+// moveTo charges it to another budget from now on.
+func (w *window) moveTo(budget *admit.Queue) (err error) {
+	w.budget = budget
 	if w.ticket != nil {
-		w.ticket, err = w.from.setAside(w.budget, w.ticket, w.bytes)
+		w.ticket, err = w.from.move(w.ticket, budget, w.bytes)
 	}
 	return err
 }

@@ -66,8 +66,9 @@ type Ingester struct {
 	groups grouper
 	prover *storeproof.Prover
 	// The bounds on memory. See admit.go.
-	longLines, uploads                  *semaphore.Weighted
-	places, windows, firstChunks, spool *admit.Queue
+	longLines, uploads                       *semaphore.Weighted
+	places, smallWork                        *admit.Queue
+	windows, firstChunks, largeBodies, spool *admit.Queue
 	// overdraft is held by the one long line that may exceed spoolBudget.
 	overdraft *semaphore.Weighted
 	memory    *memoryPool
@@ -82,6 +83,8 @@ func New(cfg Config) *Ingester {
 		places:        admit.NewRoom(2 * limits.Pushes),
 		windows:       admit.NewRoom(windowBudget),
 		firstChunks:   admit.NewRoom(firstChunkBudget),
+		largeBodies:   admit.NewRoom(largeBodyBudget),
+		smallWork:     admit.NewRoom(smallWorkBudget),
 		spool:         admit.NewRoom(spoolBudget),
 		overdraft:     semaphore.NewWeighted(1),
 		working:       newCores(),
@@ -123,7 +126,7 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 
 func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.AwaitPushRequest, error) {
 	from := accountOf(ctx, sender)
-	place, err := from.takePlace(in.places)
+	place, err := from.reserveAtOnce(in.places, 1, "pushes")
 	if err != nil {
 		return nil, nil, err
 	}

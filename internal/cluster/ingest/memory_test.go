@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func allocatedBy(work func()) int {
@@ -355,5 +356,61 @@ func TestStalledLargePushesAreChargedAndGiveWayToAnotherSenders(t *testing.T) {
 		_, err = c.Push(t.Context(), Sender{TokenHash: []byte("another")}, body(full("c1"), lines...), "", false)
 		require.NoError(t, err)
 		require.Error(t, <-ended)
+	})
+}
+
+func TestOneSendersLargePushesLeaveRoomForAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		line := inline("f", strings.Repeat("x", 2*longLine))
+		whole := body(repoNumber(1), line).Bytes()
+		refused := make(chan error, limits.Pushes)
+		for len(refused) == 0 {
+			arriving, client := io.Pipe()
+			defer client.Close()
+			go func() { _, _ = client.Write(whole[:len(whole)-100]) }()
+			go func() {
+				_, err := c.Push(t.Context(), Sender{TokenHash: []byte("slow")}, arriving, "", false)
+				refused <- err
+			}()
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, api.CodeRateLimited, outcome(<-refused))
+		c.must(full("c1"), line)
+	})
+}
+
+func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const repos, files = 4, 5000
+		c := newCluster(t)
+		for i := range repos {
+			c.must(repoNumber(i), bulk("v", files, 10)...)
+		}
+		c.smallWork, c.putTime = admit.NewRoom(3*files*memoryPerOp), time.Second
+		began := time.Now()
+		var pushes sync.WaitGroup
+		for i := range repos {
+			emptying := repoNumber(i)
+			emptying.Commit = "emptied"
+			pushes.Go(func() { assert.Equal(t, "ok", c.push(emptying, inline("README", "moved"))) })
+		}
+		synctest.Wait()
+		require.Equal(t, repos-1, c.smallWork.State().Waiting)
+		c.must(full("c1"), inline("a", "1"))
+		require.Less(t, time.Since(began), 3*c.putTime, "a usual push doesn't wait in that line")
+		pushes.Wait()
+		require.Zero(t, c.smallWork.State().Memory)
+	})
+}
+
+func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
+	knownbug.Expect(t, "a token's small pushes wait for its slow large ones that have yet to send their first MiB")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.firstChunks = admit.NewRoom(2 * firstChunkMemory)
+		finish := c.stalled(body(repoNumber(1), bulk("v", 300, 8000)...), 15)
+		defer finish()
+		c.must(full("c1"), bulk("v", 20, 8000)...)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -52,8 +53,9 @@ type push struct {
 	adds, removes int
 	// namesContent says that some add has only the id of its content.
 	namesContent bool
-	// memory is its part of memoryBudget.
-	memory claim
+	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
+	memory    claim
+	smallWork *admit.Ticket
 }
 
 func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
@@ -96,6 +98,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		return nil, err
 	}
 	p.out = p.in.newOutput(ctx, p.before)
+	defer p.endSmallWork()
 	defer p.out.close()
 
 	commit, err := p.resolve(ctx, lines)
@@ -167,13 +170,15 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 		return nil, err
 	}
 	if !lines.done || first.long != nil || first.text.Len() > chunkBytes || p.old.large() {
-		if err := p.admit(ctx, lines); err != nil {
-			first.release()
-			return nil, err
-		}
+		err = p.admitLarge(ctx, lines)
 		defer p.holdOnly(0)
+	} else {
+		err = p.admitSmall(lines.from)
 	}
-	if err := p.prepareOld(ctx); err != nil {
+	if err == nil {
+		err = p.prepareOld(ctx)
+	}
+	if err != nil {
 		first.release()
 		return nil, err
 	}

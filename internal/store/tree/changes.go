@@ -127,6 +127,17 @@ func (t Tree) Apply(ctx context.Context, changes *Changes, emit func(*Encoded) e
 	return slices.Clip(t.runs[:keep]), err
 }
 
+// ApplyMemory is about what Apply holds at once for the stored runs that it merges with so many changes.
+func (t Tree) ApplyMemory(changes int) int {
+	merged := Tree{t.store, t.runs[runsToKeep(t.runs, changes):]}
+	written := 0
+	for _, run := range merged.runs {
+		written += int(run.Length)
+	}
+	// The new run's buffer doubles as it grows.
+	return merged.ScanMemory() + 2*min(written, maxRun)
+}
+
 // runsToKeep says how many of the oldest runs a change of so many entries leaves alone.
 func runsToKeep(runs []*wire.Run, entries int) int {
 	keep, merged := len(runs), uint64(entries)

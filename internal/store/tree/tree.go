@@ -54,6 +54,15 @@ func (t Tree) Entries() int {
 	return total
 }
 
+// ScanMemory is about what a Scan holds at once.
+func (t Tree) ScanMemory() int {
+	total := 0
+	for _, run := range t.runs {
+		total += int(min(run.Length, readAhead))
+	}
+	return total
+}
+
 func (t Tree) cursors(scanning bool) []*cursor {
 	cursors := make([]*cursor, len(t.runs))
 	for i, run := range t.runs {
