@@ -1,19 +1,26 @@
-# A search's time tells of a repository while it is withheld
-
-This is closed for private repositories and small public ones.
+# A search's time told of a repository while it was withheld
 
 **How it showed.** Someone pushes the removal of a secret and then opens the repository. Until that push is searchable, new readers get no results from it, but their searches' time could spell the secret out. The review of 688d9fc saw this in the code.
 
 **Cause.** Its locations are live and have the new readers, so they were in [sight](sights.md). Only a request's view says that it is withheld.
 
-**Fix.** A request takes a withheld repository's positions out of its sights, with the docs that only those made public.
+**Fix, where readers are added.** A request takes a withheld repository's positions out of its sights, before it finds the caller's own docs.
 
-**What failed.** At first it did so for a repository of any size. A tester of sights made one of 600,000 files public during a push, and every stranger's search for anything took 805 ms and ended with `budget`.
-Each public position needs a look at its blob's other locations, about 1 µs, and the result can't be kept, since any push may give the blob another. So a request now takes out at most 2,000 public locations in a shard.
+**What failed, where it is made public.** A request did the same, and also took out the docs that only those positions made public. A tester of sights made a repository of 600,000 files public during a push, and every stranger's search for anything took 805 ms and ended with `budget`.
+Each public position needs a look at its blob's other locations, about 1 µs, and the result can't be kept, since any push may give the blob another.
+A bound of 2,000 locations in a shard left larger repositories in sight. And a snapshot from before the change had one of any size in sight, since a sight has what became public later.
 
-**What is open.** A larger public repository stays in sight while it is withheld. So does one of any size for a snapshot from before it was opened, since a sight has what became public later, and that view doesn't name it.
-The shard would have to know of embargoes, and keep a second public sight for those who could read the repository before.
+**Fix, where it is made public.** The replaced commit never becomes public in a shard. The catalog gives the repository an *opening* access word until its embargoes end. Anyone may read such a word, so lists, names and lag work as they did.
+But it has a reader list of its own, which shards file as any private one, and the catalog adds that list to the searches from which the repository isn't withheld. The entry that publishes the push also brings the public word, so the secret is public at no epoch.
+The code that took public locations out of a sight is gone.
 
-**Tests.** `TestWorkTellsNothingOfAWithheldRepository` and `TestALargeWithheldRepositoryDoesNotSlowOtherSearches`. `TestWorkTellsNothingOfALargeWithheldRepository` is expected to fail.
+| Also considered, and not built | Why not |
+|---|---|
+| Keep the old private word | Everything in the catalog that asks who may read would need a second case. An earlier reader who then left the team would lose a public repository |
+| Let a shard put off the rewrite while it has a push pending | Its locations and the access table would disagree, and a salvaged replica would rank otherwise than its twin |
+| A second public sight in each shard | It would have to outlast the embargo for as long as snapshots do, and be saved |
 
-**Cost.** Up to about 2 ms in a shard for each search, while a public repository is withheld.
+**Tests.** `TestShardsFileARepositoryAsPublicOnlyOnceItsEarlierPushesArePublished` for the catalog. For a shard, `TestWorkTellsNothingOfAWithheldRepository`, and `TestWorkTellsNothingOfALargeWithheldRepository`, which also asks at snapshots from before and from meanwhile.
+
+**Cost.** A repository that is made public while a push is pending has its locations [rewritten](bug-a-monorepos-stars-made-shards-missing.md) twice. Meanwhile it ranks as private for its earlier readers.
+An embargo that an earlier release began keeps its public word, and so stays in sight until it ends.

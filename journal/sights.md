@@ -82,7 +82,6 @@ Those figures are calculated. No shard that outgrows its cache was measured.
 
 | What | Gap |
 |---|---|
-| [A repository that was made public while a push was pending](bug-time-tells-of-a-withheld-repository.md), if it is large or the caller has an earlier snapshot | Whole, until the push is searchable |
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
 | [That a readable file has a copy under another extension](bug-time-tells-a-little-of-private-code.md) | About 0.1 ms, in one shard |
 | A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block, by the code |

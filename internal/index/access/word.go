@@ -13,6 +13,8 @@ const (
 	publicBit   = 1 << 31
 	forkBit     = 1 << 30
 	archivedBit = 1 << 29
+	// openingBit has this meaning only without publicBit.
+	openingBit = 1 << 28
 	// A public Word has its popularity in three bits. The log's format 1 had only the upper two.
 	popularityShift = 26
 	finerStepBit    = 1 << popularityShift
@@ -48,6 +50,10 @@ func (w Word) InFormat1() Word {
 // Private makes the Word of a private repository. Its stars don't count.
 func Private(list uint32) Word { return Word(list) }
 
+// Opening makes the Word of a repository that has been made public while a push to it is pending. Anyone may read it, but
+// shards file it as private, under a list that no other repository has. So it is in sight only for the requests that are given that list.
+func Opening(list uint32) Word { return Word(openingBit | list) }
+
 // With sets the fork and archived flags.
 func (w Word) With(fork, archived bool) Word {
 	if fork {
@@ -59,8 +65,11 @@ func (w Word) With(fork, archived bool) Word {
 	return w
 }
 
-// IsPublic reports whether anyone may read the repository.
+// IsPublic reports whether the Word came from Public.
 func (w Word) IsPublic() bool { return w&publicBit != 0 }
+
+// IsOpening reports whether it came from Opening.
+func (w Word) IsOpening() bool { return w&(publicBit|openingBit) == openingBit }
 
 // IsFork reports the repository's setting.
 func (w Word) IsFork() bool { return w&forkBit != 0 }
@@ -99,5 +108,5 @@ type Reader struct {
 
 // CanRead reports whether the caller may read a repository.
 func (r Reader) CanRead(w Word) bool {
-	return w.IsPublic() || w != 0 && (r.Admin || r.Lists != nil && r.Lists.Contains(w.List()))
+	return w.IsPublic() || w.IsOpening() || w != 0 && (r.Admin || r.Lists != nil && r.Lists.Contains(w.List()))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 )
@@ -52,7 +51,7 @@ func (r *request) lookAt(s *shardView) {
 		ownLists[i] = r.ownListsAmong(lives.Lists())
 		runSights[i] = lives.SightAt(run, r.view.ContentEpoch, ownLists[i], &r.scratch, r.scratch.Spend)
 	}
-	r.withhold(runSights, contentSights)
+	r.withhold(runSights)
 	for i, run := range s.Stack {
 		sight, lists := &runSights[i], ownLists[i]
 		for j := range contentSights {
@@ -90,79 +89,24 @@ func (r *request) ownListsAmong(lists *roaring.Bitmap) locations.List {
 	return roaring.And(own, lists).ToArray()
 }
 
-// mostWithheld locations of public repositories are taken out of a request's sight of a shard, in about 2 ms.
-// A repository that has more stays in sight while it is withheld, since no search may wait for its size.
-const mostWithheld = 2000
-
-// withhold takes the view's withheld repositories out of the sights of the shard being read, before those have the caller's own docs.
-func (r *request) withhold(runSights []locations.Sight, public []segment.Sight) {
-	room := mostWithheld
+// withhold takes the view's withheld repositories out of the sights of the runs of the shard being read, before the caller's own docs are found.
+// One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
+func (r *request) withhold(sights []locations.Sight) {
 	for _, repo := range r.view.Withheld {
-		if r.reading.Table.Word(repo, r.view.ContentEpoch).IsPublic() {
-			size := 0
-			for _, run := range r.reading.Stack {
-				size += len(run.With(locations.ByRepo, repo))
-			}
-			if size > room {
-				continue
-			}
-			room -= size
-		}
-		for i, run := range r.reading.Stack {
-			r.withholdIn(run, run.With(locations.ByRepo, repo), &runSights[i], public)
-		}
-	}
-}
-
-// withholdIn takes some positions out of a run's sight, and out of public sights the docs that only those made public.
-func (r *request) withholdIn(run *locations.Run, positions locations.List, sight *locations.Sight, public []segment.Sight) {
-	for _, position := range positions {
-		if !r.spend(costOfTest) {
-			return
-		}
-		if !sight.Has(position) {
+		if own := r.run.Ranker.Lists; own == nil || !own.Contains(r.reading.Table.Word(repo, r.view.ContentEpoch).List()) {
 			continue
 		}
-		sight.Remove(run, position)
-		if at := run.At(position); at.Word().IsPublic() && !r.isPublic(at.Blob()) {
-			r.removeCopies(at.Blob(), public)
+		for i, run := range r.reading.Stack {
+			for _, position := range run.With(locations.ByRepo, repo) {
+				if !r.spend(costOfTest) {
+					return
+				}
+				if sights[i].Has(position) {
+					sights[i].Remove(run, position)
+				}
+			}
 		}
 	}
-}
-
-func (r *request) removeCopies(id blob.ID, from []segment.Sight) {
-	for i, in := range r.reading.Contents {
-		for doc := range in.Copies(id) {
-			from[i].Remove(in.Extent(doc))
-		}
-	}
-}
-
-// isPublic reports whether a blob has a public location at the content epoch that isn't withheld.
-func (r *request) isPublic(id blob.ID) bool {
-	r.spend(costOfFind)
-	r.file.spans = r.reading.Stack.Find(id, r.file.spans)
-	r.refs = r.file.spans.OneOfBestTier(r.view.ContentEpoch, publicFilter{r}, r.refs)
-	return len(r.refs) > 0
-}
-
-// publicFilter is the locations.Filter of isPublic.
-type publicFilter struct{ *request }
-
-// Test implements locations.Filter.
-func (f publicFilter) Test(at locations.Ref) locations.Verdict {
-	switch {
-	case !f.spend(costOfTest):
-		return locations.Stop
-	case !at.Word().IsPublic() || f.view.Withholds(at.Repo()):
-		return locations.Reject
-	}
-	return locations.Accept
-}
-
-// Narrow implements locations.Filter.
-func (f publicFilter) Narrow(rest locations.Remainder) segment.Iterator {
-	return f.iteratorOf(rest.With(locations.ByReaders, 0))
 }
 
 // addOwnDocs adds those of a run's private docs whose positions are in the caller's sight of it, given their lists.

@@ -193,6 +193,30 @@ func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 		require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
 		w.check(all(w.now("f123")), member(1, 21))
 	})
+	// A brief request stops as a late one does, but by its count of work.
+	t.Run("requests that all run out of time get it built", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("it takes so many paths to outlast two brief requests")
+		}
+		w, files := newWorld(t, 1), map[string]string{}
+		for i := range 250_000 {
+			files[fmt.Sprint("f", i)] = "alpha\n"
+		}
+		w.setWord(2, access.Private(1))
+		w.push(2, files)
+		w.setWord(3, access.Private(othersList))
+		w.push(3, numbered(10, "beta"))
+		w.settle(w.shards[0])
+		brief := &wire.SearchRequest{View: w.now("path:absent"), Brief: true}
+		stops := 0
+		for resp := w.search(brief, member(1)); resp.OutOfBudget; resp = w.search(brief, member(1)) {
+			require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
+			stops++
+			require.Less(t, stops, 100)
+		}
+		require.Greater(t, stops, 1)
+		w.check(all(w.now("path:f123456")), member(1))
+	})
 	t.Run("the next request goes on where one stopped", func(t *testing.T) {
 		w := manyOwnFiles(t)
 		var done time.Duration
@@ -304,13 +328,15 @@ var withdrawals = map[string]func(w *world, s secret){
 	},
 }
 
-func (w *world) removeAll(s secret) {
+func (s secret) removal() map[string]string {
 	files := s.files()
 	for path := range files {
 		files[path] = deleted
 	}
-	w.push(s.repo, files)
+	return files
 }
+
+func (w *world) removeAll(s secret) { w.push(s.repo, s.removal()) }
 
 func (w *world) pushMerged(s secret, word access.Word) {
 	w.setWord(s.repo, word)
@@ -346,40 +372,62 @@ func TestWorkTellsNothingOfWithdrawnFiles(t *testing.T) {
 	}
 }
 
-// The repository has been opened to the caller, while a push that may remove the secret isn't published yet.
+// The repository has been shared with the caller, while a push that may remove the secret isn't published yet.
 func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
 	t.Parallel()
-	for name, word := range map[string]access.Word{"made public": public, "shared": access.Private(1)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			with := func(s secret) *world {
-				w := newWorld(t, 1)
-				w.pushMerged(s, word)
-				return w
-			}
-			assertSameWork(t, with(guessed), with(unguessed), withholdingSecrets)
-		})
+	with := func(s secret) *world {
+		w := newWorld(t, 1)
+		w.pushMerged(s, access.Private(1))
+		return w
 	}
+	assertSameWork(t, with(guessed), with(unguessed), withholdingSecrets)
+}
+
+const openingList = 30
+
+// largeAndOpening returns a world whose last epoch made a secret's large repository public, while a push was pending.
+func largeAndOpening(t *testing.T, s secret) *world {
+	w := newWorld(t, 1)
+	w.setWord(s.repo, access.Private(s.list))
+	w.push(s.repo, numbered(3000, "large"))
+	w.pushMerged(s, access.Private(s.list))
+	w.setWord(s.repo, access.Opening(openingList))
+	return w
 }
 
 func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
-	knownbug.Expect(t, "while a large repository that has been made public is withheld, a search's time tells of its code")
-	right, wrong := largeAndPublic(t, guessed), largeAndPublic(t, unguessed)
-	assertSameWork(t, right, wrong, withholdingSecrets)
+	t.Parallel()
+	other := guessed // Everyone may know of the repository itself.
+	other.word, other.extension = unguessed.word, unguessed.extension
+	right, wrong := largeAndOpening(t, guessed), largeAndOpening(t, other)
+	opened := right.epoch()
+	before := func(w *world, source string) *wire.View { return view(source, opened-1, w.epoch()) }
+	meanwhile := func(w *world, source string) *wire.View {
+		view := view(source, opened, w.epoch())
+		view.Withheld = []uint32{guessed.repo}
+		return view
+	}
+	t.Run("while the push is pending", func(t *testing.T) {
+		assertSameWork(t, right, wrong, meanwhile)
+		assertSameWork(t, right, wrong, before)
+	})
+	require.Equal(t, []string{"3:c.rs"}, right.find("abaa lang:rust", member(openingList)), "an earlier reader is given its list")
+
+	for w, s := range map[*world]secret{right: guessed, wrong: other} {
+		p := w.newPush(s.repo, s.removal())
+		w.stage(p, p.ops)
+		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}, Access: []*wire.AccessChange{{Repo: s.repo, Word: uint32(public)}}})
+	}
+	for name, view := range map[string]func(*world, string) *wire.View{"from before": before, "from meanwhile": meanwhile} {
+		t.Run("afterwards, at a snapshot "+name, func(t *testing.T) { assertSameWork(t, right, wrong, view) })
+	}
 }
 
 func TestALargeWithheldRepositoryDoesNotSlowOtherSearches(t *testing.T) {
 	t.Parallel()
-	w := largeAndPublic(t, guessed)
+	w := largeAndOpening(t, guessed)
 	work := w.totalWork(withholdingSecrets(w, "absent"), scan.Run{})
 	require.Less(t, work["a search"], 2*w.totalWork(w.now("absent"), scan.Run{})["a search"])
-}
-
-func largeAndPublic(t *testing.T, s secret) *world {
-	w := newWorld(t, 1)
-	w.push(s.repo, numbered(3000, "large"))
-	w.pushMerged(s, public)
-	return w
 }
 
 func withholdingSecrets(w *world, source string) *wire.View {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -95,6 +97,34 @@ func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
 		require.Empty(t, v.embargoes.ended)
 		return nil
 	}))
+}
+
+func TestShardsFileARepositoryAsPublicOnlyOnceItsEarlierPushesArePublished(t *testing.T) {
+	h, second := pendingRemoval(t, t.TempDir(), "alice")
+	h.write(&wire.Batch{}, setReaders("o/other", "team:t"), setPublic("o/r"))
+	opened, third := h.Meta().Epoch, h.push("o/r", "c3", 0)
+	h.write(&wire.Batch{}, setTeam("t", "bob"))
+	word := access.Word(h.repo("o/r").Word)
+	require.True(t, word.IsOpening())
+	require.NotEqual(t, access.Word(h.repo("o/other").Word).List(), word.List())
+
+	assertOnlyAliceHasItsList := func(snapshot uint64) {
+		for _, user := range []string{"alice", "bob", ""} {
+			view := h.begin(user, "needle", snapshot).View
+			lists, err := wire.DecodeBitmap(cmp.Or(view.Ranker, view.Reader).Lists)
+			require.NoError(t, err)
+			require.Equal(t, user == "alice", lists.Contains(word.List()), user)
+		}
+		require.Equal(t, "c1 wait wait", h.sees(snapshot, "alice", "bob", ""))
+	}
+	assertOnlyAliceHasItsList(0)
+	require.Empty(t, h.begin("", "org:o", 0).Absent, "it is among its owner's public repositories")
+
+	h.publish(second)
+	require.True(t, access.Word(h.repo("o/r").Word).IsPublic(), "it waits for no later push")
+	assertOnlyAliceHasItsList(opened)
+	h.publish(third)
+	require.Equal(t, []uint32{0}, h.begin("", "org:o", 0).Shards)
 }
 
 func TestAFirstPushReplacesNothing(t *testing.T) {

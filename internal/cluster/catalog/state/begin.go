@@ -59,9 +59,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, err
 	}
 	s := v.newScope(who, content, v.meta.Visible)
-	view.Reader, view.Withheld = encodeCaller(s.reader), s.withheld
+	view.Reader, view.Withheld = encodeCaller(s.withOpening()), s.withheld
 	if s.content != s.access {
-		view.Ranker = encodeCaller(s.then)
+		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
 	s.resolve(q)
 	if req.NewQuery && s.namesHaveMoved() {

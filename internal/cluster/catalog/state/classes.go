@@ -35,10 +35,10 @@ func (t *txn) refinePopularity() (done bool) {
 		}
 		t.meta.PopularityThrough++
 		repo := t.Repo(t.meta.PopularityThrough, now)
-		if !repo.GetPublic() {
+		old := access.Word(repo.GetWord())
+		if !old.IsPublic() {
 			continue
 		}
-		old := access.Word(repo.Word)
 		if word := access.Public(old.PublicOwner(), repo.Stars).With(repo.Fork, repo.Archived); word != old {
 			t.setWord(repo, word)
 			t.putRepo(repo)

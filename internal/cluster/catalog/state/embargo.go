@@ -2,10 +2,13 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
 	"sort"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -18,6 +21,9 @@ import (
 //
 // That depends on the teams of that time, and not of today. Teams are taken as they were before the
 // change's entry, whose commands were all in flight together, and so may count in any order.
+//
+// What is public is in everyone's sight, and a search's time tells of what is in sight. So a repository that is
+// made public has an access.Opening Word until its embargoes have ended, and the replaced commit is never filed as public.
 
 // embargoes indexes the rows of tableEmbargo. Readers share its slices, so no element is ever changed.
 type embargoes struct {
@@ -185,6 +191,31 @@ func (t *txn) endEmbargoes(repo uint32, through uint64) {
 		t.embargoes.ended = append(t.embargoes.ended, e)
 	}
 	t.embargoes.running = slices.DeleteFunc(slices.Clone(t.embargoes.running), over)
+}
+
+// openingReaders is the list of an opening repository. No caller has its principal.
+func openingReaders(repo uint32) []string { return []string{fmt.Sprint("opening:", repo)} }
+
+// finishOpening gives a repository its public Word, once it has no embargo left.
+func (t *txn) finishOpening(repo *wire.Repo) {
+	if access.Word(repo.Word).IsOpening() && t.awaitedPush(repo.Id) == 0 {
+		t.setWord(repo, t.wordOf(repo))
+		t.putRepo(repo)
+	}
+}
+
+// withOpening returns the caller at the snapshot as shards must know them: with the lists of the opening repositories that aren't withheld.
+func (s *scope) withOpening() access.Reader {
+	lists := roaring.New()
+	for e := range s.embargoes.unendedAt(s.content) {
+		if word := s.table.Word(e.Repo, s.content); word.IsOpening() && !s.withholds(e.Repo) {
+			lists.Add(word.List())
+		}
+	}
+	if lists.IsEmpty() {
+		return s.then
+	}
+	return access.Reader{Admin: s.then.Admin, Lists: roaring.Or(s.then.Lists, lists)}
 }
 
 // awaitsPushes reports whether the answer to a change waits for the repository's embargoes. One that names the

@@ -13,7 +13,7 @@ import (
 func (t *txn) checkRoom(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 	noRepo := t.meta.LastRepo == math.MaxUint32
 	noOwner := t.meta.LastOwner >= access.MaxOwner && t.noneFree(tableFreeOwner)
-	noList := t.meta.LastList == access.MaxID && t.noneFree(tableFreeList)
+	noList := t.lacksListID()
 	if !noRepo && !noOwner && !noList {
 		return nil
 	}
@@ -37,6 +37,8 @@ func (t *txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 	_, listed := t.bytes(listHashKey(&wire.ReaderList{Owner: owner, Principals: readers}))
 	return owner == 0, !public && !listed
 }
+
+func (t *txn) lacksListID() bool { return t.meta.LastList == access.MaxID && t.noneFree(tableFreeList) }
 
 func (t *txn) noneFree(table byte) bool { return t.holdsOnly(in(table), in(table).end()) }
 

@@ -301,6 +301,7 @@ func (t *txn) publish(seq uint64) {
 	repo.Indexed = push.Commit
 	t.putRepo(repo)
 	t.settle(push)
+	t.finishOpening(repo)
 	t.keepForLag(push)
 	t.update.Published = append(t.update.Published, seq)
 	// A refill may name content that only a replica's disk has, and some replicas may have read a bundle that is now lost.

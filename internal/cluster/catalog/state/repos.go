@@ -178,8 +178,11 @@ func (t *txn) wordOf(repo *wire.Repo) access.Word {
 		t.set(in(tableOwner).text(ownerName), idBytes(owner))
 	}
 	word := access.Public(owner, repo.Stars)
-	if !repo.Public {
+	switch {
+	case !repo.Public:
 		word = access.Private(t.useList(owner, repo.Readers))
+	case t.since(4) && t.awaitedPush(repo.Id) != 0 && !t.lacksListID():
+		word = access.Opening(t.useList(owner, openingReaders(repo.Id)))
 	}
 	if !t.since(2) {
 		word = word.InFormat1()
