@@ -8,8 +8,8 @@
 
 **Fix.** That inference is gone. A folder with repositories stays whole only if this follower has pushed it whole, or its commit ends in `+beside`. One that it has divided stays so while it runs. Always dividing would bring back [the frozen folder](bug-plain-folder-freezes.md).
 
-**Still open,** as in 688d9fc: once the last clone has left, `spur push` or a new `spur up` pushes the folder whole. Nothing lasting records the division. The repositories from under the folder are no such record: that is the inference that failed here. A note in the old repository's source would be one, and was not built.
+That left [a folder whose last clone has gone](bug-divided-folder-is-pushed-whole-again.md) by the time of a `spur push` or a new `spur up`. The division is now kept on the server.
 
-**Tests.** `TestAFollowerTakesNoFolderWholeThatAlreadyHoldsARepository`. `TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft` is expected to fail.
+**Tests.** `TestAFollowerTakesNoFolderWholeThatAlreadyHoldsARepository`.
 
 **Cost.** A folder whose first clone appears while `spur up` is stopped is divided, with a warning. One that stays whole gets the loose files that are added later, which 688d9fc left out; the upgrade steps say so.

@@ -29,10 +29,6 @@ const (
 	timestampGrain = 2 * time.Second
 	// restlessFor is how recently a file was written to count as one that may keep changing.
 	restlessFor = time.Minute
-	// folderPrefix begins the commit of a plain folder.
-	folderPrefix = "folder-"
-	// besideSuffix ends it if the repositories under the folder were left out.
-	besideSuffix = "+beside"
 	// sampleFiles is how many paths are looked up to tell whether a repository came from a folder.
 	sampleFiles = 16
 )
@@ -51,6 +47,8 @@ type folder struct {
 	foundUnder string
 	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
 	apart []string
+	// withWorkTrees says that the user has named its repository, and so wants the files of the git repositories under it too.
+	withWorkTrees bool
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
 	// changedDuringPush is set once a file has changed under a push. The next push takes
@@ -98,9 +96,9 @@ func (f *folder) head(ctx context.Context) (string, error) {
 	}
 	commit := fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil))
 	if len(f.apart) > 0 {
-		commit += besideSuffix
+		return withLayout(commit, beside), nil
 	}
-	return commit, nil
+	return withLayout(commit, whole), nil
 }
 
 // list returns the files that no .gitignore leaves out, be it in the folder or above it.
@@ -191,10 +189,13 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 	return entries, err
 }
 
-// isApart reports a folder under it that is no part of it. Once any repository is apart, so is one in a hidden folder.
+// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git.
 func (f *folder) isApart(relative string) bool {
+	if f.withWorkTrees || relative == "." {
+		return false
+	}
 	path := filepath.Join(f.root, relative)
-	return len(f.apart) > 0 && (isRepo(path) || slices.Contains(f.apart, path))
+	return isRepo(path) || slices.Contains(f.apart, path)
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin
@@ -267,18 +268,26 @@ func (f *folder) changes(_ context.Context, _, commit string) change {
 // history to prove that, so it is enough that the repository has half of a sample of its paths.
 func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo) bool {
 	commit, err := f.head(ctx)
-	if err != nil || commit == repo.AcknowledgedCommit {
+	if err != nil || commit == withLayout(repo.AcknowledgedCommit, layoutOf(commit)) {
 		return err == nil
 	}
 	samples, shared := min(len(f.entries), sampleFiles), 0
 	for i := range samples {
-		content, err := c.File(ctx, repo.Name, f.entries[i*len(f.entries)/samples].path, "")
-		if err == nil {
+		if hasPath(ctx, c, repo, f.entries[i*len(f.entries)/samples].path) {
 			shared++
-			_ = content.Close() // Only the path matters.
 		}
 	}
 	return shared > 0 && 2*shared >= samples
+}
+
+// hasPath counts a binary or an oversized file too, whose text is refused.
+func hasPath(ctx context.Context, c *client.Client, repo *api.Repo, path string) bool {
+	content, err := c.File(ctx, repo.Name, path, "")
+	if err != nil {
+		return api.HasCode(err, api.CodeInvalidRequest) || api.HasCode(err, api.CodeTooLarge)
+	}
+	_ = content.Close() // Only the path matters.
+	return true
 }
 
 func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {

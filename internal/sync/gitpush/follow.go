@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -80,9 +81,7 @@ type followed struct {
 func (f *follower) start(ctx context.Context) error {
 	f.known, f.survey = map[string]*followed{}, newSurvey()
 	f.compare(ctx)
-	for _, source := range plainFolders(f.Paths) {
-		_ = f.survey.askByName(ctx, f.Client, source) // If the server is away, the push says so.
-	}
+	_ = f.survey.askByName(ctx, f.Client, f.Paths) // If the server is away, the push says so.
 	found, err := f.survey.discover(ctx, f.Paths)
 	if err != nil {
 		return err
@@ -126,13 +125,13 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	if err == nil {
 		*state = followed{source: source, pushed: result.Commit}
 		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
-		f.survey.whole[source.Path] = !source.IsGit()
+		f.survey.followed[source.Path] = !source.IsGit()
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {
 		log := f.Log.With("path", source.Path, "error", err)
-		if api.HasCode(err, api.CodeOtherSource) {
-			log = log.With("hint", "To replace that repository and take over its readers, run 'spur push --repo NAME PATH' once.")
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOtherSource {
+			log = log.With("hint", refusal.Hint+" To give a name, run 'spur push --repo NAME PATH'.")
 		}
 		log.Warn("can't index this yet, and will try again")
 	}
@@ -147,14 +146,10 @@ func (f *follower) compare(ctx context.Context) {
 	}
 	f.askedAt = time.Now()
 	byName, fresh := map[string]api.Repo{}, newSurvey()
-	for repo, err := range f.Client.Repos(ctx) {
-		if err != nil {
-			return // It is asked again later.
-		}
-		byName[strings.ToLower(repo.Name)] = repo
-		fresh.note(ParseOrigin(repo.Source).Place, &repo)
+	if err := fresh.readList(ctx, f.Client, func(repo api.Repo) { byName[strings.ToLower(repo.Name)] = repo }); err != nil {
+		return // It is asked again later.
 	}
-	fresh.split, fresh.whole = f.survey.split, f.survey.whole
+	fresh.split, fresh.followed = f.survey.split, f.survey.followed
 	f.survey = fresh
 	for _, state := range f.known {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.

@@ -13,12 +13,15 @@ import (
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
-// startFollower makes the first pass of Follow. look makes one more, which asks the server too.
+// startFollower makes the first pass of Follow. look makes one more, which asks the server too, and tries again what failed.
 func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func()) {
 	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
 	require.NoError(t, f.start(t.Context()))
 	return func() {
 		f.askedAt = time.Time{}
+		for _, state := range f.known {
+			state.retry = time.Time{}
+		}
 		f.push(t.Context(), f.changed(t.Context()))
 	}
 }
@@ -58,6 +61,16 @@ func TestAPlainFolderIsStillFollowedOnceItHoldsARepository(t *testing.T) {
 	startFollower(t, s, app.Path)
 	require.Equal(t, want, s.Files("home/app"))
 	require.Nil(t, s.Files("app/lib"))
+}
+
+func TestACloneThatArrivesAfterTheSearchIsNoPartOfTheFolder(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+	found, err := DiscoverFor(t.Context(), s.Client, []string{site.Path})
+	require.NoError(t, err)
+	pushtest.Init(t, site.Join("theme")).Commit(pushtest.Files{"secret": "2"})
+	_, err = Push(t.Context(), s.Client, found.Sources[0], Options{})
+	require.NoError(t, err)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
 }
 
 func TestAnothersPushIsPutRight(t *testing.T) {
@@ -161,4 +174,26 @@ func TestAFollowerLeavesAFolderThatWasPushedWithItsRepositories(t *testing.T) {
 	require.NoError(t, err)
 	startFollower(t, s, src.Path)
 	require.Equal(t, pushtest.Files{"a": "1", "tool/b": "2"}, s.Files("me/everything"))
+}
+
+func TestADividedFolderStaysSoForAFollowerUntilItIsNamed(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
+	startFollower(t, s, src.Path)
+	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
+	src.Write(pushtest.Files{"payroll/pay": "old"})
+	startFollower(t, s, src.Path)
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	src.Write(pushtest.Files{"payroll/pay": "new"})
+	look := startFollower(t, s, src.Path)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
+	require.Equal(t, pushtest.Files{"pay": "new"}, s.Files("src/payroll"))
+
+	source, err := Open(src.Path)
+	require.NoError(t, err)
+	source.NameAs("me/src")
+	_, err = Push(t.Context(), s.Client, source, Options{})
+	require.NoError(t, err)
+	src.Write(pushtest.Files{"a": "2"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "2", "payroll/pay": "new"}, s.Files("me/src"))
 }

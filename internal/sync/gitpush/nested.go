@@ -19,28 +19,32 @@ func (s *survey) withNested(ctx context.Context, path string) []string {
 	}
 	all := []string{path}
 	for _, inner := range s.reposInside(ctx, path) {
-		isInHidden := filepath.Dir(inner) != "." && strings.Contains("/"+filepath.Dir(inner), "/.")
-		if !isInHidden && !isLinked(filepath.Join(path, inner)) {
-			all = append(all, s.withNested(ctx, filepath.Join(path, inner))...)
-		}
+		all = append(all, s.withNested(ctx, inner)...)
 	}
 	s.nested[path] = all
 	return all
 }
 
-// reposInside is untrackedRepos, also for a folder that has ceased to be a repository.
+// reposInside returns the repositories to index inside a work tree, or inside a folder that has ceased to be one.
 func (s *survey) reposInside(ctx context.Context, path string) (repos []string) {
-	if isRepo(path) {
-		return untrackedRepos(ctx, path)
+	if !isRepo(path) {
+		inside, _ := s.search(path) // Its own push is refused anyway.
+		return slices.DeleteFunc(inside.repos, isSymlink)
 	}
-	inside, _ := s.search(path) // Its own push is refused anyway.
-	for _, repo := range inside.repos {
-		// A link may lead back to this folder. Git follows none either.
-		if info, err := os.Lstat(repo); err == nil && info.IsDir() {
-			repos = append(repos, strings.TrimPrefix(repo, path+string(filepath.Separator)))
+	for _, name := range untrackedRepos(ctx, path) {
+		inner := filepath.Join(path, name)
+		above := strings.Split(name, string(filepath.Separator))
+		if !slices.ContainsFunc(above[:len(above)-1], isHidden) && !isLinked(inner) {
+			repos = append(repos, inner)
 		}
 	}
 	return repos
+}
+
+// isSymlink reports a path that may lead back to the folder that holds it. Git follows none either.
+func isSymlink(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().Type() == fs.ModeSymlink
 }
 
 // isLinked reports a work tree whose git directory is elsewhere: a submodule that another branch has, or a second checkout.
@@ -77,7 +81,11 @@ func untracked(ctx context.Context, workTree string, options ...string) []string
 
 // LeftOutRepo returns the path of a repository that was passed over, as it lies in a hidden or ignored folder. It is "" if there is none.
 func (f *Found) LeftOutRepo(ctx context.Context) string {
-	if path := f.repoUnder(ctx, f.hidden); path != "" {
+	places := map[string]bool{}
+	for _, source := range f.Sources {
+		places[source.Origin.Place] = true
+	}
+	if path := repoUnder(ctx, f.hidden, places); path != "" {
 		return path
 	}
 	for _, workTree := range f.workTrees {
@@ -86,22 +94,23 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 		for i, name := range folders {
 			folders[i] = filepath.Join(workTree, name)
 		}
-		if path := f.repoUnder(ctx, folders); path != "" {
+		if path := repoUnder(ctx, folders, places); path != "" {
 			return path
 		}
 	}
 	return ""
 }
 
-// repoUnder returns the first repository at or under the folders that is no source, or "".
-func (f *Found) repoUnder(ctx context.Context, folders []string) (first string) {
+// repoUnder returns the first repository at or under the folders that is at none of the places, or "".
+func repoUnder(ctx context.Context, folders []string, places map[string]bool) (first string) {
 	visit := func(path string, entry fs.DirEntry, _ error) error {
 		switch {
 		case first != "" || ctx.Err() != nil:
 			return fs.SkipAll
 		case entry == nil || !entry.IsDir() || !isRepo(path) || isLinked(path):
 			return nil // What can't be read can't be pushed either.
-		case !slices.ContainsFunc(f.Sources, func(s *Source) bool { return s.Path == path }):
+		}
+		if !places[LocalPlace(path)] {
 			first = path
 		}
 		return fs.SkipDir

@@ -89,7 +89,8 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(names, " and of "))
 	}
 	repo := &own[0]
-	if !isUnused(repo) && !p.source.Holds(ctx, p.client, repo) {
+	// A divided folder sends no files, and may no longer look like its repository.
+	if !isUnused(repo) && !p.source.isDivided && !p.source.Holds(ctx, p.client, repo) {
 		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
 		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}

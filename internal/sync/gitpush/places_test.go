@@ -10,7 +10,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestNewCodeAtAnOldPathFollowsNoRename(t *testing.T) {
@@ -52,6 +51,22 @@ func TestARefilledFolderJoinsNoRepositoryOfAnotherName(t *testing.T) {
 	}
 }
 
+func TestARenamedFolderIsComparedAsItIsPushed(t *testing.T) {
+	for name, others := range map[string]files{
+		"binary files":           {"site/a.png": "\x00a", "site/b.png": "\x00b"},
+		"ignored from above":     {".gitignore": "*.o", "site/a.o": "a", "site/b.o": "b"},
+		"a clone that is hidden": {"site/.deps/x/.git/HEAD": "", "site/.deps/x/a": "a", "site/.deps/x/b": "b"},
+	} {
+		s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), others)
+		pushtest.Init(t, src.Join("tool"))
+		src.Write(files{"site/page": "1"})
+		pushUnnamed(t, s, src.Path)
+		s.Patch("src/site", api.RepoPatch{Name: new("acme/site")})
+		src.Write(files{"site/page": "2"})
+		require.Equal(t, []string{"acme/site", "src/tool"}, pushUnnamed(t, s, src.Path), name)
+	}
+}
+
 func TestLinksInAFormerRepositoryAreNotFollowed(t *testing.T) {
 	s, repo := pushed(t)
 	require.NoError(t, os.Symlink(".", repo.Join("itself")))
@@ -71,16 +86,4 @@ func TestAWorkTreeWithoutItsGitFolderIsRefusedUnderAMachinesNewName(t *testing.T
 		require.NoError(t, os.RemoveAll(repo.Join(".git")))
 		require.Equal(t, refused, pushUnnamed(t, s, src.Path), name)
 	}
-}
-
-func TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft(t *testing.T) {
-	knownbug.Expect(t, "a divided folder is pushed whole again once its last git repository has left")
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), files{"a": "1"})
-	pushUnnamed(t, s, src.Path)
-	pushtest.Init(t, src.Join("tool")).Commit(files{"b": "2"})
-	src.Write(files{"payroll/pay": "secret"})
-	pushUnnamed(t, s, src.Path)
-	require.NoError(t, os.RemoveAll(src.Join("tool")))
-	pushUnnamed(t, s, src.Path)
-	require.Equal(t, files{"a": "1"}, s.Files("me/src"))
 }

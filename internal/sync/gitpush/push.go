@@ -168,10 +168,6 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if p.source.isDivided {
-		return Result{}, api.Errorf(api.CodeOtherSource, "To replace them with all of the folder's files, give its name with --repo. If it is no longer wanted, use 'spur repo delete'.",
-			"%s keeps its old files, since git repositories have appeared in %s, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
-	}
 	if p.source.isFormerRepo {
 		return Result{}, api.Errorf(api.CodeOtherSource, "Restore its .git. To push all of its files as a plain folder, give a name with --repo.",
 			"%s is no git repository, but one was pushed from that path", p.source.Path)
@@ -272,6 +268,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	p.before = repo
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
+	}
+	if err := p.checkDivided(ctx, repo); err != nil {
+		return Result{}, err
 	}
 	commit, err := p.source.tree.head(ctx)
 	if err != nil {

@@ -2,7 +2,6 @@ package gitpush
 
 import (
 	"context"
-	"strings"
 
 	"github.com/spur-search/spur/api"
 )
@@ -73,8 +72,6 @@ func (p *pusher) checkFormerFolder(ctx context.Context, repo *api.Repo, commit s
 	}
 	return nil
 }
-
-func isOfFolder(repo *api.Repo) bool { return strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) }
 
 // refuseIfRead is for a source that may be another repository. It lets that pass if no one would gain.
 func (p *pusher) refuseIfRead(ctx context.Context, repo *api.Repo, refusal error) error {

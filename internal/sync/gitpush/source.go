@@ -23,7 +23,7 @@ type Source struct {
 	IsNested bool
 	// IsHooks says that its name comes from a hook's settings. That was given once, where a --repo that is typed is meant now.
 	IsHooks bool
-	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push is refused.
+	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.
 	isDivided bool
 	// isFormerRepo says that it is a plain folder whose path the server has as a git repository. Its push is refused.
 	isFormerRepo bool
@@ -46,24 +46,29 @@ func Open(path string) (*Source, error) {
 	if filepath.Base(path) == ".git" {
 		path = filepath.Dir(path)
 	}
-	source := &Source{Path: path, tree: &folder{root: path}}
+	plain := &folder{root: path}
+	source := &Source{Path: path, tree: plain}
 	if repo, ok := git.Find(path); ok {
 		source.tree = gitTree{repo}
 	}
 	source.Identity = Identity{
 		Name: shortName(path), Origin: Origin{Place: LocalPlace(path)},
-		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: HoldsAt(path),
+		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: holds(plain),
 	}
 	return source, nil
 }
 
 // HoldsAt is the Witness of the repository or folder at path.
-func HoldsAt(path string) Witness {
+func HoldsAt(path string) Witness { return holds(&folder{root: path}) }
+
+// holds lists a plain folder as its push would, so that what that leaves out doesn't count against it.
+func holds(plain *folder) Witness {
 	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
 		if isOfFolder(pushed) {
-			return (&folder{root: path}).resembles(ctx, c, pushed)
+			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart} // A listing is for one goroutine.
+			return fresh.resembles(ctx, c, pushed)
 		}
-		repo, ok := git.Find(path)
+		repo, ok := git.Find(plain.root)
 		return ok && repo.HasCommit(ctx, LastCommit(pushed))
 	}
 }
@@ -71,6 +76,9 @@ func HoldsAt(path string) Witness {
 // NameAs makes the source replace the repository of this name, wherever that came from.
 func (s *Source) NameAs(name string) {
 	s.Name, s.Aliases, s.TakeOver = name, nil, true
+	if plain, isPlain := s.tree.(*folder); isPlain {
+		plain.withWorkTrees = true
+	}
 }
 
 // IsGit tells a git repository from a plain folder.

@@ -125,6 +125,54 @@ func TestWhatLiesInsideAWorkTreeIsNotPublishedWithIt(t *testing.T) {
 	}
 }
 
+func TestANestedRepositoryThatIsReachedInAnotherWayIsPushedOnceAndNotAsNested(t *testing.T) {
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	pushtest.Init(t, src.Join("app"))
+	inner := pushtest.Init(t, src.Join("app/libs/inner"))
+	check := func(name string, paths ...string) {
+		names, found := discover(t, paths...)
+		require.Equal(t, []string{"src/app", name}, names)
+		require.False(t, found.Sources[1].IsNested)
+		require.Empty(t, found.Notice(t.Context()))
+	}
+	check("libs/inner", src.Path, inner.Path)
+	check("libs/inner", src.Path, src.Join("app/libs"))
+	require.NoError(t, os.Symlink(inner.Path, src.Join("link")))
+	check("src/link", src.Path)
+}
+
+func TestANestedRepositoryKeepsItsNameWhenALinkAppears(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	s.PushOnly = true
+	pushtest.Init(t, src.Join("app"))
+	pushtest.Init(t, src.Join("app/inner"))
+	names := pushUnnamed(t, s, src.Path)
+	require.NoError(t, os.Symlink("app/inner", src.Join("link")))
+	require.Equal(t, names, pushUnnamed(t, s, src.Path))
+}
+
+func TestNothingInAFormerRepositoryGoesUnnoticed(t *testing.T) {
+	s, repo := pushed(t)
+	require.NoError(t, os.Rename(repo.Join(".git"), repo.Join(".bare")))
+	pushtest.Folder(t, repo.Join(".bare"), nil).Git("worktree", "add", "--detach", "../main")
+	hidden := pushtest.Init(t, repo.Join(".old/clone"))
+	require.Equal(t, []string{"refused", "r/.bare", "r/main"}, pushUnnamed(t, s, repo.Path))
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{repo.Path})
+	require.NoError(t, err)
+	require.Contains(t, found.Notice(t.Context()), strconv.Quote(hidden.Path))
+}
+
+func TestACloneInAHiddenFolderIsNoPartOfAPlainFolder(t *testing.T) {
+	want := files{"a": "1", ".conf/b": "2"}
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), want)
+	clone := pushtest.Init(t, site.Join(".deps/x"))
+	clone.Commit(files{"secret": "3"})
+	_, found := discover(t, site.Path)
+	require.Contains(t, found.Notice(t.Context()), strconv.Quote(clone.Path))
+	require.Equal(t, []string{"me/site"}, pushUnnamed(t, s, site.Path))
+	require.Equal(t, want, s.Files("me/site"))
+}
+
 func TestAPlainFolderThatHasBecomeEmptyIsEmptied(t *testing.T) {
 	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/a": "1"})
 	pushtest.Init(t, src.Join("tool"))

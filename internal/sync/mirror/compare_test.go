@@ -420,3 +420,31 @@ func TestARepositoryInsideAnotherStartsPrivate(t *testing.T) {
 	require.True(t, w.isPublic("o/r"))
 	require.False(t, w.isPublic("o/r/keys"))
 }
+
+func TestANestedRepositoryWhosePathIsGivenStartsPublic(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.repo("o/r/lib", files{"b": "2"})
+	w.config.Sources, w.config.Public = []string{w.host.Path, w.host.Join("o/r/lib")}, true
+	w.pass()
+	require.True(t, w.isPublic("o/r/lib"))
+}
+
+func TestALinkToANestedRepositoryNeitherDoublesNorFreezesIt(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.repo("o/r/first", files{"b": "1"})
+	later := w.repo("o/r/later", files{"c": "1"})
+	w.config.Sources = []string{w.host.Path}
+	require.NoError(t, os.Symlink("r/first", w.host.Join("o/first")))
+	w.pass()
+	require.Equal(t, files{"b": "1"}, w.spur.Files("o/first"))
+	require.Nil(t, w.spur.Files("o/r/first"))
+
+	require.NoError(t, os.Symlink("r/later", w.host.Join("o/later")))
+	later.Commit(files{"c": "2"})
+	w.syncsTo("o/r/later", files{"c": "2"})
+	w.loseCache()
+	later.Commit(files{"c": "3"})
+	w.syncsTo("o/r/later", files{"c": "3"})
+}

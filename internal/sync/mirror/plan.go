@@ -24,7 +24,7 @@ type plan struct {
 // listTargets fails as a whole, so that nothing is deleted for a list that was only partly understood.
 func listTargets(sources []*source) ([]target, error) {
 	var all []target
-	seen, named := map[string]bool{}, map[string]target{}
+	seen, named := map[string]int{}, map[string]target{}
 	for _, s := range sources {
 		targets, err := s.list()
 		if err != nil {
@@ -37,10 +37,11 @@ func listTargets(sources []*source) ([]target, error) {
 		for _, t := range targets {
 			// Two hosts under one name, at different paths, give out the same ids.
 			id := fmt.Sprint(t.id(), "\n", t.created())
-			if seen[id] {
+			if first, isRepeat := seen[id]; isRepeat {
+				all[first].isNested = all[first].isNested && t.isNested // Its own path has been given too.
 				continue
 			}
-			seen[id] = true
+			seen[id] = len(all)
 			if other, taken := named[strings.ToLower(t.name)]; taken && t.named {
 				return nil, errSameName(other, t)
 			}
@@ -75,7 +76,7 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 				continue
 			}
 			candidates := slices.DeleteFunc(slices.Clone(byKey[t.key()]), t.onlySharesID)
-			if !p.addKnown(t, candidates, taken) && !repeats(t, candidates) {
+			if !p.addKnown(t, candidates, taken) && !repeats(t, candidates) && !t.isRepeat {
 				fresh = append(fresh, t)
 			}
 		}

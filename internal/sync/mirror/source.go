@@ -118,9 +118,10 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 		}
 	}
 	var targets []target
-	for _, repo := range found.Sources {
+	for _, repo := range slices.Concat(found.Sources, found.Repeats) {
 		if repo.IsGit() && !isClone(repo.Path, config.Data) {
-			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name, isNested: repo.IsNested})
+			isRepeat := slices.Contains(found.Repeats, repo)
+			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name, isNested: repo.IsNested, isRepeat: isRepeat})
 		}
 	}
 	return targets, err

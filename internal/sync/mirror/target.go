@@ -22,6 +22,8 @@ type target struct {
 	pathName string
 	// isNested is as for gitpush.Source.
 	isNested bool
+	// isRepeat says that a link reaches it too. It is kept in step only if it has a record already.
+	isRepeat bool
 	// listed is nil unless it belongs to an organisation.
 	listed *listing
 

@@ -293,7 +293,12 @@ func (s *Server) nextVersion() string {
 // file answers with a file's content, as a JSON string.
 func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
 	if repo := s.repos[r.FormValue("repo")]; repo != nil {
-		if content, ok := repo.files[r.FormValue("path")]; ok {
+		switch content, ok := repo.files[r.FormValue("path")]; {
+		case content == Oversized:
+			return nil, &api.Error{Code: api.CodeTooLarge, Message: "oversized"}
+		case strings.Contains(content, "\x00"):
+			return nil, errInvalid
+		case ok:
 			return content, nil
 		}
 	}

@@ -1,0 +1,69 @@
+package gitpush
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+)
+
+// layout ends the commit of a plain folder, and says how its repository stands to the folder. Being part of the commit,
+// it is the same for every pusher, and a push that races with a change of it fails on its base.
+type layout string
+
+const (
+	// unrecorded is that of an earlier release, which left a repository as it was when it divided its folder.
+	unrecorded layout = ""
+	// whole has the folder's files.
+	whole layout = "whole"
+	// beside has them without the git repositories that appeared under the folder while it was followed.
+	beside layout = "beside"
+	// divided has the files from before the folder was divided. What was added since was left out, or became
+	// repositories with other readers. So it gets no more files, whatever becomes of the folder, until the user names it.
+	divided layout = "divided"
+)
+
+// folderPrefix begins the commit of a plain folder.
+const folderPrefix = "folder-"
+
+func isOfFolder(repo *api.Repo) bool {
+	return repo != nil && strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix)
+}
+
+func layoutOf(commit string) layout {
+	_, suffix, _ := strings.Cut(commit, "+")
+	return layout(suffix)
+}
+
+// withLayout returns the commit that has the same files as a folder's, and that layout.
+func withLayout(commit string, l layout) string {
+	files, _, _ := strings.Cut(commit, "+")
+	return files + "+" + string(l)
+}
+
+func isMarkedDivided(repo *api.Repo) bool {
+	return isOfFolder(repo) && layoutOf(repo.AcknowledgedCommit) == divided
+}
+
+// checkDivided refuses the push of a folder that is or was divided, and first has the server keep that. The repository may be nil.
+func (p *pusher) checkDivided(ctx context.Context, repo *api.Repo) error {
+	isMarked := isMarkedDivided(repo)
+	if p.source.TakeOver || (!p.source.isDivided && !isMarked) {
+		return nil
+	}
+	if repo != nil {
+		if err := p.source.Check(ctx, p.client, repo); err != nil {
+			return err
+		}
+	}
+	if isOfFolder(repo) && !isMarked {
+		p.unproved = repo.Source == ""
+		if _, err := p.replace(ctx, repo, change{commit: withLayout(repo.AcknowledgedCommit, divided), files: each(nil)}); err != nil {
+			return err
+		}
+	}
+	const hint = "If that repository is no longer wanted, use 'spur repo delete'. To have it follow the folder again, move the git repositories out, " +
+		"and give its name with --repo once. Its readers then get all of the folder's files, hidden ones too."
+	return api.Errorf(api.CodeOtherSource, hint,
+		"%s keeps its old files, since git repositories have been found in %s, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
+}

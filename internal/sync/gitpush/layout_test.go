@@ -1,0 +1,108 @@
+package gitpush_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// firstFiles are enough for the folder to pass for the same when a few are added.
+var firstFiles = files{"a": "1", "b": "1", "c": "1"}
+
+// pushedFolder returns a plain folder that has been pushed as me/src.
+func pushedFolder(t *testing.T) (*pushtest.Server, pushtest.Dir) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), firstFiles)
+	require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+	return s, src
+}
+
+func TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft(t *testing.T) {
+	for _, circumstance := range []string{"none", "push token", "new machine name", "renamed", "damaged", "link"} {
+		for _, given := range []string{".", ".."} {
+			s, src := pushedFolder(t)
+			name, clone := "me/src", pushtest.Init(t, t.TempDir())
+			clone.Commit(files{"d": "2"})
+			bringClone := os.Rename
+			switch circumstance {
+			case "push token":
+				s.PushOnly = true
+			case "new machine name":
+				setSource(t, s, name, "file://before"+gitpush.FolderOf(gitpush.LocalPlace(src.Path)))
+			case "renamed":
+				s.Patch(name, api.RepoPatch{Name: new("me/renamed")})
+				name = "me/renamed"
+			case "damaged":
+				s.Damage(name)
+			case "link":
+				bringClone = os.Symlink
+			}
+			before := s.Files(name)
+			require.NoError(t, bringClone(clone.Path, src.Join("tool")))
+			src.Write(files{".env": "secret", "payroll/pay": "secret"})
+			require.Contains(t, pushUnnamed(t, s, src.Join(given)), "refused", "%s, %s", circumstance, given)
+
+			require.NoError(t, os.RemoveAll(src.Join("tool")))
+			require.Contains(t, pushUnnamed(t, s, src.Path), "refused", "%s, %s", circumstance, given)
+			require.Equal(t, before, s.Files(name), "%s, %s", circumstance, given)
+		}
+	}
+}
+
+func TestOnlyItsNameEndsAFoldersDivision(t *testing.T) {
+	s, src := pushedFolder(t)
+	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+	pushUnnamed(t, s, src.Path)
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	src.Write(files{".env": "secret"})
+	pushtest.Init(t, src.Path).Commit(nil)
+	require.Equal(t, refused, pushUnnamed(t, s, src.Path), "as a git repository")
+
+	require.NoError(t, os.RemoveAll(src.Join(".git")))
+	push(t, s, "me/src", src.Path)
+	src.Write(files{"a": "2"})
+	require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+	require.Equal(t, files{"a": "2", "b": "1", "c": "1", ".env": "secret"}, s.Files("me/src"))
+}
+
+func TestAPushThatADivisionOvertakesIsRefused(t *testing.T) {
+	s, src := pushedFolder(t)
+	src.Write(files{".env": "secret"})
+	s.BeforeNextPush(func() {
+		pushtest.Init(t, src.Join("tool"))
+		pushUnnamed(t, s, src.Path)
+	})
+	require.Equal(t, refused, pushUnnamed(t, s, src.Path))
+	require.Equal(t, firstFiles, s.Files("me/src"))
+}
+
+func TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed(t *testing.T) {
+	for clone, want := range map[string]string{"deps/tool": "refused", ".deps/tool": "me/src", "../tool": "me/src"} {
+		s, src := pushedFolder(t)
+		commit := s.Repo("me/src").AcknowledgedCommit
+		earlier := api.PushHeader{Repo: "me/src", Base: &commit, Commit: strings.TrimSuffix(commit, "+whole")}
+		_, err := s.Client.Push(t.Context(), client.Push{Header: earlier})
+		require.NoError(t, err)
+		pushtest.Init(t, src.Join(clone)).Commit(files{"d": "2"})
+		push(t, s, "its/own", src.Join(clone))
+		require.NoError(t, os.RemoveAll(src.Join(clone)))
+		require.Equal(t, []string{want}, pushUnnamed(t, s, src.Path), clone)
+	}
+}
+
+func TestAFolderWhoseCloneLeftBeforeItHadARepositoryIsPushedWhole(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), firstFiles)
+	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+	require.Equal(t, []string{"src/tool"}, pushUnnamed(t, s, src.Path))
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	for range 2 {
+		require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+	}
+}

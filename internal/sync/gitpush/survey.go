@@ -1,0 +1,151 @@
+package gitpush
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// survey divides folders into sources. What the server has from a folder stays a source, whatever comes and goes in and around it.
+// Otherwise its repository would go stale unsaid, and its files would be pushed under other names, with other settings.
+type survey struct {
+	// folders has the layout of each place that the server has as a plain folder.
+	folders map[string]layout
+	// listed says that the server's list has been read. A token that can only push can't do that.
+	listed bool
+	// These are paths on any machine, since this one may have a new name. The server has folderPaths as plain folders
+	// and repoPaths as git repositories. aboveRepos are the folders that one of those repositories would divide.
+	folderPaths, repoPaths, aboveRepos map[string]bool
+	// split are the paths of the folders that this survey has divided. A follower makes no repository of one while its repositories are away.
+	split map[string]bool
+	// followed are the paths of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
+	followed map[string]bool
+	// nested remembers the repositories inside each work tree, by its path.
+	nested map[string][]string
+}
+
+func newSurvey() *survey {
+	return &survey{
+		folders: map[string]layout{}, folderPaths: map[string]bool{}, repoPaths: map[string]bool{}, aboveRepos: map[string]bool{},
+		split: map[string]bool{}, followed: map[string]bool{}, nested: map[string][]string{},
+	}
+}
+
+// note takes in the server's repository of a place.
+func (s *survey) note(place string, repo *api.Repo) {
+	path := FolderOf(place)
+	switch {
+	case path == "":
+	case isOfFolder(repo):
+		s.folderPaths[path] = true
+		s.folders[place] = layoutOf(repo.AcknowledgedCommit)
+	case LastCommit(repo) != "":
+		s.repoPaths[path] = true
+		for dir := filepath.Dir(path); !s.aboveRepos[dir]; dir = filepath.Dir(dir) {
+			s.aboveRepos[dir] = true
+			if isHidden(dir) {
+				break
+			}
+		}
+	}
+}
+
+// readList notes what the server's list has, and shows each repository to visit.
+func (s *survey) readList(ctx context.Context, c *client.Client, visit func(api.Repo)) error {
+	for repo, err := range c.Repos(ctx) {
+		if err != nil {
+			return err
+		}
+		s.note(ParseOrigin(repo.Source).Place, &repo)
+		visit(repo)
+	}
+	s.listed = true
+	return nil
+}
+
+// askByName notes the repositories of plain folders that the list doesn't show at their places. It may be closed to the token,
+// the machine may have a new name, or the repository of a folder that the user gave may have no source.
+func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string) error {
+	found, err := s.discover(ctx, paths)
+	if err != nil {
+		return err
+	}
+	under := slices.Collect(maps.Keys(s.split))
+	for _, source := range found.Sources {
+		under = append(under, source.Path)
+	}
+	under = slices.DeleteFunc(under, func(path string) bool { return s.listed && !s.folderPaths[FolderOf(LocalPlace(path))] })
+	for _, source := range plainFolders(append(under, paths...)) {
+		if s.hasFolder(source.Path) {
+			continue
+		}
+		repo, err := source.ownRepo(ctx, c)
+		if err != nil {
+			return err
+		}
+		if repo != nil {
+			s.note(source.Origin.Place, repo)
+		}
+	}
+	return nil
+}
+
+// ownRepo returns the repository that the source has under a name of its path, or nil.
+func (s *Source) ownRepo(ctx context.Context, c *client.Client) (*api.Repo, error) {
+	found, err := s.Locate(ctx, c)
+	if !found || err != nil {
+		return nil, err
+	}
+	return Lookup(ctx, c, s.Name)
+}
+
+// plainFolders opens those of the paths that are folders, and no git repositories.
+func plainFolders(paths []string) (plain []*Source) {
+	for _, path := range paths {
+		if source, err := Open(path); err == nil && !source.IsGit() {
+			plain = append(plain, source)
+		}
+	}
+	return plain
+}
+
+// layoutAt reports whether the server has a plain folder, and with which layout.
+func (s *survey) layoutAt(path string) (l layout, isKnown bool) {
+	if len(s.folders) == 0 {
+		return "", false // That saves resolving the path.
+	}
+	l, isKnown = s.folders[LocalPlace(path)]
+	return l, isKnown
+}
+
+func (s *survey) hasFolder(path string) bool {
+	_, isKnown := s.layoutAt(path)
+	return isKnown
+}
+
+// wasRepo reports a folder that the server has as a git repository. If it is none now, its push is refused.
+func (s *survey) wasRepo(path string) bool {
+	return len(s.repoPaths) > 0 && s.repoPaths[FolderOf(LocalPlace(path))] && !s.hasFolder(path)
+}
+
+// isDivided reports whether what lies in a plain folder is pushed part by part. With repositories in it, a folder stays one only
+// if its repository is known to have been in step with it when they appeared. Any other may have been stale for long, and must not
+// get what was added since in the belief that it would be left out.
+func (s *survey) isDivided(dir string, holdsRepos bool) bool {
+	l, isKnown := s.layoutAt(dir)
+	switch {
+	case !isKnown:
+		return holdsRepos || s.split[dir]
+	case l == divided:
+		return true
+	case l == beside || s.followed[dir]:
+		return false
+	case l == unrecorded:
+		return holdsRepos || s.aboveRepos[FolderOf(LocalPlace(dir))]
+	}
+	return holdsRepos
+}
