@@ -235,6 +235,16 @@ func TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt(t *testing.T) {
 	}
 }
 
+func TestAResultWithoutALocationIsPrintedOnATerminal(t *testing.T) {
+	var out strings.Builder
+	p, err := newPrinter(&out, style{onlyMatching: true}, "never")
+	require.NoError(t, err)
+	p.headings, p.finder = true, newFinder("symbol:a b")
+	require.NoError(t, p.file(api.Result{Lines: []api.Line{{Number: 1, Text: "a", Ranges: [][2]int{{0, 1}}}}}))
+	require.NoError(t, p.Flush())
+	require.Equal(t, "1:a\n", out.String())
+}
+
 func TestOnlyMatchesMarksOneThatTheLinesEndMayHaveCut(t *testing.T) {
 	isolate(t)
 	s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a"}],

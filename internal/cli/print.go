@@ -42,8 +42,8 @@ type printer struct {
 	started bool
 	// lostMatches says that -o met a line that was cut, whose rest may have more.
 	lostMatches bool
-	// finders are those of the query's terms, with which -o tells overlapping matches apart.
-	finders []finder
+	// finder is how -o tells overlapping matches apart.
+	finder finder
 }
 
 func newPrinter(w io.Writer, s style, color string) (*printer, error) {
@@ -108,6 +108,7 @@ func (p *printer) files(results []api.Result) error {
 }
 
 func (p *printer) file(result api.Result) error {
+	p.finder.enter(result)
 	headed := p.headings && !p.namesOnly && !p.counts
 	if headed && p.started {
 		fmt.Fprint(p, "\n")
@@ -153,7 +154,7 @@ func (p *printer) rows(name string, result api.Result) {
 		if p.hasContext() && last > 0 && row.Number > last+1 {
 			fmt.Fprint(p, "--\n")
 		}
-		for _, text := range p.texts(row.Line, result.Locations[0].Path) {
+		for _, text := range p.texts(row.Line) {
 			if name != "" {
 				fmt.Fprint(p, name+row.Separator())
 			}
@@ -175,12 +176,12 @@ func (p *printer) trimContext(lines []api.Line) []api.Line {
 }
 
 // texts returns what is printed of a line: all of it, or each match that isn't empty.
-func (p *printer) texts(line api.Line, path string) []string {
+func (p *printer) texts(line api.Line) []string {
 	if !p.onlyMatching {
 		return []string{p.marked(line)}
 	}
 	p.lostMatches = p.lostMatches || line.Truncated
-	found := matchesIn(p.finders, line, path)
+	found := p.finder.matchesIn(line)
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {

@@ -134,7 +134,7 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	if s.onlyMatching {
-		out.finders = findersOf(written)
+		out.finder = newFinder(written)
 	}
 	search := s.page
 	if s.csv {

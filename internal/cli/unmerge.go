@@ -13,77 +13,97 @@ import (
 )
 
 // usualName is what a definition's name looks like, unless it is an operator's or the like.
-const usualName = `[\pL\pM\pN_$]+`
+var usualName = regexp.MustCompile(`[\pL\pM\pN_$]+`)
 
-// finder returns the matches of one term in a line of the file at a path.
-type finder func(line api.Line, path string) [][2]int
+// finder finds the matches of the terms that an answer marks, in the lines of one file at a time.
+type finder struct {
+	texts []*match.Matcher
+	names []nameTerm
+	// grammar is that of the file.
+	grammar symbols.Grammar
+}
 
-// findersOf returns a finder for each term whose matches an answer marks. The server reports an invalid query.
-func findersOf(written string) (finders []finder) {
+// nameTerm is a symbol: term.
+type nameTerm struct {
+	*match.Matcher
+	// candidates finds what may be the names that it matches.
+	candidates *regexp.Regexp
+}
+
+// newFinder's result finds nothing if the query is invalid, which the server reports.
+// Nor does it for a query of one term, whose matches are never merged.
+func newFinder(written string) finder {
 	parsed, err := query.Parse(written)
 	if err != nil {
-		return nil
+		return finder{}
 	}
+	var f finder
 	for _, term := range parsed.Terms {
 		switch {
 		case !term.Positive:
 		case term.Kind == query.Text || term.Kind == query.Content:
-			finders = append(finders, textFinder(term))
+			f.texts = append(f.texts, match.Compile(term.Pattern))
 		case term.Kind == query.Symbol:
-			finders = append(finders, nameFinder(term))
+			f.names = append(f.names, nameTerm{match.Compile(term.Pattern), candidatesOf(term)})
 		}
 	}
-	return finders
+	if len(f.texts)+len(f.names) < 2 {
+		return finder{}
+	}
+	return f
 }
 
-func textFinder(term query.Term) finder {
-	matcher := match.Compile(term.Pattern)
-	return func(line api.Line, _ string) (found [][2]int) {
-		_, _ = matcher.Each([]byte(line.Text), nil, func(start, end int) bool { // Only a yield can fail.
+func candidatesOf(term query.Term) *regexp.Regexp {
+	if literal, isLiteral := term.Pattern.Literal(); isLiteral && term.Qualified == nil {
+		if exact, err := regexp.Compile("(?i)" + regexp.QuoteMeta(literal)); err == nil {
+			return exact
+		}
+	}
+	return usualName
+}
+
+// enter begins the lines of a file. An export's results name no language, so it is told from the path and those lines.
+func (f *finder) enter(result api.Result) {
+	if len(f.names) == 0 || len(result.Locations) == 0 {
+		return
+	}
+	var text []byte
+	for _, line := range result.Lines {
+		text = append(text, line.Text+"\n"...)
+	}
+	f.grammar = symbols.GrammarOf(linguist.NewFile(text).Classify(result.Locations[0].Path).Language)
+}
+
+// matchesIn returns the matches of all terms by their start, and the longest first.
+func (f *finder) matchesIn(line api.Line) (found [][2]int) {
+	text := []byte(line.Text)
+	for _, term := range f.texts {
+		_, _ = term.Each(text, nil, func(start, end int) bool { // Only a yield can fail.
 			found = append(found, [2]int{start, end})
 			return true
 		})
-		return found
 	}
+	if line.Definition && len(f.names) > 0 {
+		found = append(found, f.namesIn(text)...)
+	}
+	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
+	return found
 }
 
-// nameFinder gives each name that the term matches, on a line that defines one.
-func nameFinder(term query.Term) finder {
-	matcher, names := match.Compile(term.Pattern), regexp.MustCompile(usualName)
-	if literal, isLiteral := term.Pattern.Literal(); isLiteral && term.Qualified == nil {
-		if exact, err := regexp.Compile("(?i)" + regexp.QuoteMeta(literal)); err == nil {
-			names = exact
-		}
+// namesIn returns each name that a term matches, on a line that defines one.
+func (f *finder) namesIn(text []byte) (found [][2]int) {
+	// The grammar knows names with punctuation, but misses a definition that takes more than this line.
+	var defined [][]int
+	for _, symbol := range symbols.Find(f.grammar, text, nil) {
+		defined = append(defined, []int{symbol.Start, symbol.End})
 	}
-	return func(line api.Line, path string) (found [][2]int) {
-		if !line.Definition {
-			return nil
-		}
-		// The grammar knows names with punctuation, but misses a definition that takes more than this line.
-		candidates := names.FindAllStringIndex(line.Text, -1)
-		text := []byte(line.Text)
-		language := linguist.NewFile(text).Classify(path).Language // An export's results name none.
-		for _, defined := range symbols.Find(symbols.GrammarOf(language), text, nil) {
-			candidates = append(candidates, []int{defined.Start, defined.End})
-		}
-		for _, at := range candidates {
-			if matcher.Match([]byte(line.Text[at[0]:at[1]])) {
+	for _, term := range f.names {
+		for _, at := range append(term.candidates.FindAllIndex(text, -1), defined...) {
+			if term.Match(text[at[0]:at[1]]) {
 				found = append(found, [2]int(at))
 			}
 		}
-		return found
 	}
-}
-
-// matchesIn returns the matches of all terms by their start, and the longest first. One term's are never merged, so it then needn't look.
-func matchesIn(finders []finder, line api.Line, path string) (found [][2]int) {
-	if len(finders) < 2 {
-		return nil
-	}
-	for _, find := range finders {
-		found = append(found, find(line, path)...)
-	}
-	slices.SortFunc(found, func(a, b [2]int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
 	return found
 }
 
