@@ -1,13 +1,30 @@
-# Twins that each lack another lost bundle wait for each other
+# Twins that each lack another lost bundle waited for each other
 
 **Found by** a tester of the promises.
 
 **How it showed.** A recorded run with faults of the store left a shard missing for over 3 minutes after they ended. A set case repeats it, also on 688d9fc: each twin alone takes one push, and both bundles are destroyed.
 
-**Cause.** By reading: the twins report different pushes as unreadable, so the leader gives up neither. The one behind needs the other's checkpoint, but that one is blocked too, and has asked for a checkpoint past its own epoch, so it uploads none.
+**Cause.** The twins reported different pushes as unreadable, and the leader gave up only those that all reported. The one behind needed the other's checkpoint, but that one was stuck too, and uploads none until it is past its own obstacle.
 
-**Fix.** None: **this is still open, and no fix was tried.** A blocked replica could upload a checkpoint that is newer than the last, though not past that epoch. It must not push out the last good one, or end the request.
+There was a second bug behind it. The twin that is behind has staged the later push, and is the last to have its content. Any way out ends with its restoring the other's checkpoint, and a restore dropped all that the old folder had.
+So it lost that push. A replica that was restored for a bad file, or that alone had some content of a damaged repository, could lose data in the same way.
 
-**Tests.** `TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther` is marked as a known bug.
+**Options.** Only the last was built.
 
-**Cost.** None.
+| Way out | Why not |
+|---|---|
+| A stuck replica uploads a checkpoint all the same | It can't tell whether it is the one ahead, so the one behind would race a healthy twin's upload. It doesn't help twins that are stuck at the same entry. |
+| The one ahead takes the push from its twin | The twin may not have received it, since it reads only 512 entries ahead. And it may restore some checkpoint first. |
+| The leader gives up what the foremost replica can't read | |
+
+**Fix.** If every replica is stuck and they have no push in common, the leader gives up those of the foremost. That one goes on and takes a checkpoint, and the others restore it.
+
+A restore first copies the content that its checkpoint lacks into `set-aside/shard-N.rescued`, where [a refill](bug-a-returning-replica-healed-nothing.md) finds it. It does so at every restore, since a replica can't know what may turn out to be lost.
+The folder is removed once the replica has caught up, no repository is damaged, and the shard's checkpoints are good.
+A replica also drops no content from its start until it has caught up, because what it had staged before has no location yet.
+
+**Tests.** `TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther` requires every file back, and then again from the store alone. Also `TestDataIsLostOnlyIfEveryReplicaSaysSo`,
+`TestWhatOnlyAReplacedFolderHasIsRescuedOnce` and `TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld`.
+
+**Cost.** The later push's repository is withheld for some seconds, until its refill, which needs its tree. A restore over an old folder opens the segments of both, and compares their ids.
+While some repository stays damaged, the rescued folders stay too, with what was deleted between the old folder's state and the checkpoint's.

@@ -2410,8 +2410,10 @@ type GetCheckpointsResponse struct {
 	// The last epoch that the request's writer has in this log, or zero.
 	WriterEnd uint64 `protobuf:"varint,141,opt,name=writer_end,json=writerEnd,proto3" json:"writer_end,omitempty"`
 	// The Cluster.History of the log.
-	History       uint64       `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
-	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	History     uint64       `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	// Some repository is damaged, so a refill may need any content that is left on a disk.
+	AnyDamaged    bool `protobuf:"varint,24,opt,name=any_damaged,json=anyDamaged,proto3" json:"any_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2521,6 +2523,13 @@ func (x *GetCheckpointsResponse) GetStoreMarker() *StoreMarker {
 		return x.StoreMarker
 	}
 	return nil
+}
+
+func (x *GetCheckpointsResponse) GetAnyDamaged() bool {
+	if x != nil {
+		return x.AnyDamaged
+	}
+	return false
 }
 
 type ObjectName struct {
@@ -4102,7 +4111,7 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xf5\x02\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x96\x03\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4115,7 +4124,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"writer_end\x18\x8d\x01 \x01(\x04R\twriterEnd\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\" \n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1f\n" +
+	"\vany_damaged\x18\x18 \x01(\bR\n" +
+	"anyDamaged\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +

@@ -2369,6 +2369,18 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.AnyDamaged {
+		i--
+		if m.AnyDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HeadHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeadHash))
@@ -4694,6 +4706,9 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 	}
 	if m.HeadHash != 0 {
 		n += 10
+	}
+	if m.AnyDamaged {
+		n += 3
 	}
 	if m.History != 0 {
 		n += 10
@@ -10945,6 +10960,26 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HeadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyDamaged = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -4058,7 +4058,9 @@ type Push struct {
 	// As in Accept.
 	SelfContained bool `protobuf:"varint,6,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
 	// It changes a damaged repository, so it may name content that is lost. A shard leaves those files out.
-	ToDamaged     bool `protobuf:"varint,7,opt,name=to_damaged,json=toDamaged,proto3" json:"to_damaged,omitempty"`
+	ToDamaged bool `protobuf:"varint,7,opt,name=to_damaged,json=toDamaged,proto3" json:"to_damaged,omitempty"`
+	// A gateway made it to heal a damaged repository. It may name content that only some other replica's disk has.
+	Refill        bool `protobuf:"varint,8,opt,name=refill,proto3" json:"refill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4138,6 +4140,13 @@ func (x *Push) GetSelfContained() bool {
 func (x *Push) GetToDamaged() bool {
 	if x != nil {
 		return x.ToDamaged
+	}
+	return false
+}
+
+func (x *Push) GetRefill() bool {
+	if x != nil {
+		return x.Refill
 	}
 	return false
 }
@@ -5456,7 +5465,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vobject_size\x18\x03 \x01(\x04R\n" +
 	"objectSize\x12\x12\n" +
-	"\x04salt\x18\x04 \x01(\aR\x04salt\"\xcb\x01\n" +
+	"\x04salt\x18\x04 \x01(\aR\x04salt\"\xe3\x01\n" +
 	"\x04Push\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
@@ -5465,7 +5474,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12%\n" +
 	"\x0eself_contained\x18\x06 \x01(\bR\rselfContained\x12\x1d\n" +
 	"\n" +
-	"to_damaged\x18\a \x01(\bR\ttoDamaged\"\xc8\x02\n" +
+	"to_damaged\x18\a \x01(\bR\ttoDamaged\x12\x16\n" +
+	"\x06refill\x18\b \x01(\bR\x06refill\"\xc8\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +

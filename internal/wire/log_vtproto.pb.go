@@ -3774,6 +3774,16 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refill {
+		i--
+		if m.Refill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ToDamaged {
 		i--
 		if m.ToDamaged {
@@ -6315,6 +6325,9 @@ func (m *Push) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ToDamaged {
+		n += 2
+	}
+	if m.Refill {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -16035,6 +16048,26 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ToDamaged = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refill = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,6 @@ import (
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // awaitFiles waits for an answer from every shard with exactly these files.
@@ -285,9 +284,7 @@ func (c *cluster) setAsideWith(process *harness.Member, file contract.File) {
 }
 
 func TestContentThatIsSplitBetweenTwinsOldFoldersHeals(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a repository isn't healed if each twin has set aside a different part of its lost content")
-	c := launch(t, 1, 2)
+	c := start(t, 1, 2)
 	split := files("split", 2, 0)
 	c.kill(harness.Shard)
 	c.remove(c.made("bundle", func() { c.pushFull("o/split", "1", split) })...)
@@ -301,6 +298,9 @@ func TestContentThatIsSplitBetweenTwinsOldFoldersHeals(t *testing.T) {
 		page, err := c.admin.Search(t.Context(), contract.Search{Query: "content:needle"})
 		return err == nil && len(page.Results) == len(split)
 	}, 30*time.Second, time.Second)
+	c.awaitRepaired()
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(world{"o/split": split})
 }
 
 func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {

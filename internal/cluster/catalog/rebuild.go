@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -223,10 +222,7 @@ func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roari
 // listShard asks one replica after another.
 func (j *rebuild) listShard(ctx context.Context, layout *wire.Map, req *wire.ListFilesRequest) ([]*wire.Op, error) {
 	failure := errors.New("none is up")
-	for _, node := range layout.Nodes {
-		if node.Down || int(req.Shard) >= len(layout.Placements) || !slices.Contains(layout.Placements[req.Shard].Nodes, node.Name) {
-			continue
-		}
+	for _, node := range layout.UpWith(req.Shard) {
 		ops, err := listReplica(ctx, wire.NewReplicasClient(j.Pool.Conn(node.Address)), req)
 		if err == nil {
 			return ops, nil

@@ -105,7 +105,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	}
 	h.open.Store(r)
 	defer h.open.Store(nil)
-	return r.run()
+	return r.run(kept.Head)
 }
 
 // foreign reports whether a folder can't be this shard's at any point of this log.

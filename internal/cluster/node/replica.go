@@ -77,8 +77,15 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 	return r
 }
 
-// run returns why the replica was retired.
-func (r *replica) run() error {
+// run returns why the replica was retired. head is the log's as it was opened.
+func (r *replica) run(head uint64) error {
+	release := r.engine.HoldContent()
+	r.tasks.Go(func() {
+		if r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= head }) == nil {
+			release()
+			r.dropRescued()
+		}
+	})
 	for _, task := range []func(){r.applySteps, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}
@@ -90,10 +97,14 @@ func (r *replica) run() error {
 	r.steps = nil
 	r.mu.Unlock()
 	r.tasks.Wait()
-	if r.host.ctx.Err() != nil {
+	reason := context.Cause(r.ctx)
+	switch {
+	case r.host.ctx.Err() != nil:
 		r.saveOnExit()
+	case errors.Is(reason, errOvertaken):
+		_ = r.save(r.host.ctx) // So that what it has staged can be rescued. A disk that is full must not keep it from being restored.
 	}
-	return context.Cause(r.ctx)
+	return reason
 }
 
 // receive takes the next update. It ignores one that it already has, and never waits.

@@ -131,7 +131,7 @@ func (h *host) removeLeftovers() error {
 
 // spares returns the folders that may have what the store's checkpoints have lost. A replica that had
 // applied lost entries is of no use as it stands, but most of its files are older than those.
-func (h *host) spares() []string { return append([]string{h.dir}, aside.Places(h.dir)...) }
+func (h *host) spares() []string { return append([]string{h.dir}, h.donors()...) }
 
 // download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
 func (r *restorer) download(list []*wire.Checkpoint) error {
@@ -147,7 +147,7 @@ func (r *restorer) download(list []*wire.Checkpoint) error {
 	}
 	defer r.feed.restores.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.Replace(r.ctx, r.feed.Store, list, r.spares(), r.dir)
+	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, r.rescue)
 	if len(bad) == 0 {
 		return err
 	}

@@ -11,15 +11,16 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// donors returns the folders beside the replica's that may have content which it lacks.
+func (h *host) donors() []string { return append(aside.Places(h.dir), aside.Rescued(h.dir)) }
+
 // findSetAside returns the wanted blobs that this shard's folders which were set aside have.
 func (h *host) findSetAside(ctx context.Context, wants []*wire.Want) (found []*wire.Found) {
-	var ids []blob.ID
+	var wanted [][]byte
 	for _, want := range wants {
-		if len(want.Blob) == len(blob.ID{}) {
-			ids = append(ids, blob.ID(want.Blob))
-		}
+		wanted = append(wanted, want.Blob)
 	}
-	ids, err := shard.FindInDonors(ctx, aside.Places(h.dir), ids)
+	ids, err := shard.FindInDonors(ctx, h.donors(), blobIDs(wanted))
 	if err != nil {
 		slog.Warn("can't read all that was set aside", "shard", h.number, "error", err)
 	}
@@ -29,14 +30,27 @@ func (h *host) findSetAside(ctx context.Context, wants []*wire.Want) (found []*w
 	return found
 }
 
-// borrow takes from the folders that were set aside the content that a push still lacks once its slices are staged. That is
-// part of staging, so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
+// blobIDs leaves out what is no id.
+func blobIDs(raw [][]byte) (ids []blob.ID) {
+	for _, id := range raw {
+		if len(id) == len(blob.ID{}) {
+			ids = append(ids, blob.ID(id))
+		}
+	}
+	return ids
+}
+
+// borrow takes from the folders that were set aside the content that a push still lacks once its slices are staged, and for a refill
+// from twins too. That is part of staging, so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
 func (r *replica) borrow(s *staging) bool {
 	if !r.engine.LacksContent(s.push.Seq) {
 		return true
 	}
 	tried := r.retry(s.ctx, "borrow", func() error {
-		err := r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
+		err := r.engine.BorrowFor(s.ctx, s.push.Seq, r.donors())
+		if err == nil && s.push.Refill && r.engine.LacksContent(s.push.Seq) {
+			err = r.borrowFromTwins(s)
+		}
 		s.failing.Store(err != nil)
 		return err
 	})

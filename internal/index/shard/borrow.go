@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -26,7 +27,7 @@ func (s *Shard) borrowContent(donors []string) error {
 			return err
 		}
 		defer snap.Release()
-		added := newContent{shard: s}
+		added := newContent{store: s.addContent}
 		err = readDonors(ctx, donors, snap.lackingContent(), func(file *classifier) error {
 			return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
 		})
@@ -56,6 +57,15 @@ func (v *version) lackingContent() map[blob.ID]*classifier {
 
 // BorrowFor takes from donors the content that a staged push names and the shard lacks, as far as they have it.
 func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) error {
+	return s.borrow(ctx, seq, func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
+		return readDonors(ctx, donors, wanted, use)
+	})
+}
+
+// source reads into its classifier's doc each wanted blob that it has, and takes it off that list.
+type source func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error
+
+func (s *Shard) borrow(ctx context.Context, seq uint64, from source) error {
 	return s.call(ctx, func(ctx context.Context) error {
 		s.write.Lock()
 		p := s.staged[seq]
@@ -74,8 +84,8 @@ func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) erro
 		for id := range waiting {
 			wanted[id], ops = newClassifier(snap.version, id), append(ops, &wire.Op{Blob: id[:]})
 		}
-		added := newContent{shard: s}
-		err = readDonors(ctx, donors, wanted, func(file *classifier) error {
+		added := newContent{store: s.addContent}
+		err = from(ctx, wanted, func(file *classifier) error {
 			file.setText(file.doc)
 			for _, e := range waiting[file.id] {
 				file.classify(&e) // This only gathers the grammars and tiers.
@@ -107,44 +117,71 @@ func (p *stagedPush) copyUnclassified() map[blob.ID][]locations.Event {
 
 // FindInDonors returns those of some blobs that BorrowFor could take.
 func FindInDonors(ctx context.Context, donors []string, ids []blob.ID) (found []blob.ID, err error) {
-	wanted := map[blob.ID]*classifier{}
-	for _, id := range ids {
-		wanted[id] = &classifier{id: id}
-	}
-	err = readDonors(ctx, donors, wanted, func(file *classifier) error {
+	err = readDonors(ctx, donors, readersOf(ids), func(file *classifier) error {
 		found = append(found, file.id)
 		return nil
 	})
 	return found, err
 }
 
-// readDonors reads into its classifier's doc each wanted blob that a donor has in good order, and takes it off that list.
+// readersOf returns classifiers that serve only to read blobs.
+func readersOf(ids []blob.ID) map[blob.ID]*classifier {
+	wanted := map[blob.ID]*classifier{}
+	for _, id := range ids {
+		wanted[id] = &classifier{id: id}
+	}
+	return wanted
+}
+
+// readDonors is the source of the blobs that some donor has in good order.
 func readDonors(ctx context.Context, donors []string, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
-	for _, folder := range donors {
+	if len(wanted) == 0 {
+		return nil
+	}
+	for donor := range segmentsIn(donors...) {
+		if err := readSegment(ctx, donor, wanted, use); err != nil || len(wanted) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// segmentsIn yields the segments of some folders that can be opened. Each is released after its turn.
+func segmentsIn(folders ...string) iter.Seq[*segment.Segment] {
+	return func(yield func(*segment.Segment) bool) {
+		for _, path := range segmentFiles(folders) {
+			seg, err := segment.Open(path)
+			if err != nil {
+				slog.Warn("passing over a segment that might have had lost content", "reason", err)
+				continue
+			}
+			more := yield(seg)
+			seg.Release()
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+func segmentFiles(folders []string) (paths []disk.Path) {
+	for _, folder := range folders {
 		dir := disk.Local().Path(folder)
 		names, err := dir.Disk.List(dir.Name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("passing over a folder that might have had lost content", "reason", err)
 		}
 		for _, name := range names {
-			if len(wanted) == 0 || filepath.Ext(name) != segmentExt {
-				continue
-			}
-			if err := readDonor(ctx, dir.Join(name), wanted, use); err != nil {
-				return err
+			if filepath.Ext(name) == segmentExt {
+				paths = append(paths, dir.Join(name))
 			}
 		}
 	}
-	return nil
+	return paths
 }
 
-func readDonor(ctx context.Context, path disk.Path, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
-	donor, err := segment.Open(path)
-	if err != nil {
-		slog.Warn("passing over a segment that might have had lost content", "reason", err)
-		return nil
-	}
-	defer donor.Release()
+// readSegment is the source of the blobs that one segment has in good order.
+func readSegment(ctx context.Context, donor *segment.Segment, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
 	borrow := func(id blob.ID, file *classifier) error {
 		defer file.free()
 		var found bool

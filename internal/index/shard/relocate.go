@@ -82,7 +82,7 @@ func (r *Relocator) classifyWaiting(ctx context.Context) (classified []locations
 	r.waiting = nil
 	slices.SortFunc(waiting, func(a, b locations.Event) int { return slices.Compare(a.Blob[:], b.Blob[:]) })
 
-	added := newContent{shard: r.shard}
+	added := newContent{store: r.shard.addContent}
 	classifyFirstBlob := func() error {
 		file := newClassifier(snap.version, waiting[0].Blob)
 		defer file.free()

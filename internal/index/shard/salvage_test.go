@@ -108,10 +108,7 @@ func TestAPushBorrowsTheContentThatAnotherFolderHas(t *testing.T) {
 	donors := []string{filepath.Join(t.TempDir(), "absent"), other.checkpoint(other.shards[0])}
 
 	w := newWorld(t, 1)
-	w.setWord(1, public)
-	p := w.newPush(1, files)
-	clear(p.sent)
-	w.stage(p, p.ops)
+	p := w.stageByID(files)
 	ids := []blob.ID{blob.ID(p.ops[0].Blob), blob.ID(p.ops[1].Blob)}
 	found, err := FindInDonors(t.Context(), donors, append(ids, blob.ID{1}))
 	require.NoError(t, err)

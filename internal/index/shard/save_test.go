@@ -40,12 +40,17 @@ func fixtureWorld(t *testing.T) *world {
 
 var fixtureQueries = []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go", "best"}
 
-// openFixture puts a stored folder in the place of a fixtureWorld's shard.
-func (w *world) openFixture(path string) {
+// openStored puts a copy of a stored folder in the place of the first shard.
+func (w *world) openStored(path string) {
 	dir := w.t.TempDir()
 	require.NoError(w.t, os.CopyFS(dir, os.DirFS(path)))
-	position := w.shards[0].Position()
 	w.shards[0] = w.open(dir)
+}
+
+// openFixture is openStored for a fixtureWorld.
+func (w *world) openFixture(path string) {
+	position := w.shards[0].Position()
+	w.openStored(path)
 	require.Equal(w.t, position, w.shards[0].Position())
 	require.Len(w.t, w.shards[0].Pending(), 1)
 	require.NoError(w.t, w.shards[0].Scrub(w.t.Context(), nil))

@@ -41,6 +41,19 @@ func (s *Shard) KeepAllUntil(push *wire.Push, lostAt uint64) {
 	p.keepsUntil = lostAt
 }
 
+// HoldContent keeps content that has no location, until release is called. After Open, some of that may be
+// of pushes that were staged before, and whose bundles have been lost since.
+func (s *Shard) HoldContent() (release func()) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	s.holding = true
+	return func() {
+		s.write.Lock()
+		defer s.write.Unlock()
+		s.holding, s.auditDue = false, true
+	}
+}
+
 // keepsAll reports whether content must stay though no location is left of it.
 func (p *progress) keepsAll() bool {
 	return p.hasGap() || len(p.KeptFor) > 0 || p.Horizon < p.KeptUntil

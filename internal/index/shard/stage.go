@@ -244,7 +244,7 @@ func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclas
 	defer snap.Release()
 
 	var events []locations.Event
-	added := newContent{shard: s}
+	added := newContent{store: s.addContent}
 	index := func(id blob.ID, ops []*wire.Op) error {
 		file := newClassifier(snap.version, id)
 		defer file.free()
@@ -301,7 +301,7 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 	if len(docs) == 0 {
 		return nil
 	}
-	slices.SortFunc(docs, func(a, b segment.Doc) int { return a.Compare(b.Key) })
+	sortDocs(docs)
 	size := 0
 	for _, doc := range docs {
 		size += len(doc.Text)
@@ -328,6 +328,10 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 	s.pushed.Add(int64(size))
 	s.auditDue = s.auditDue || s.pins[docs[0].ID] == 0 // The push ended meanwhile.
 	return nil
+}
+
+func sortDocs(docs []segment.Doc) {
+	slices.SortFunc(docs, func(a, b segment.Doc) int { return a.Compare(b.Key) })
 }
 
 func buildSegment(ctx context.Context, file disk.Path, docs []segment.Doc) (*segment.Segment, error) {

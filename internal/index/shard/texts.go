@@ -84,9 +84,9 @@ func (t *textSpace) read(seg *segment.Segment, doc uint32) segment.Doc {
 	return segment.Doc{Info: info, Text: seg.AppendText(room[:0], doc)}
 }
 
-// newContent gathers docs for a shard, and adds them before they take much memory.
+// newContent gathers docs, and stores them before they take much memory.
 type newContent struct {
-	shard *Shard
+	store func(context.Context, []segment.Doc) error
 	docs  []segment.Doc
 	bytes int
 }
@@ -103,5 +103,5 @@ func (n *newContent) add(ctx context.Context, doc segment.Doc, in *textSpace) er
 func (n *newContent) flush(ctx context.Context) error {
 	docs := n.docs
 	n.docs, n.bytes = nil, 0
-	return n.shard.addContent(ctx, docs)
+	return n.store(ctx, docs)
 }

@@ -49,9 +49,7 @@ func earlierDefinitionsWorld(t *testing.T) *world {
 		"alias.go":          "type Ledger = lib.Ledger\n",
 		"lib/books.go":      "type Ledger struct{}\n",
 	})
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v2-definitions")))
-	w.shards[0] = w.open(dir)
+	w.openStored("testdata/v2-definitions")
 	return w
 }
 
@@ -114,9 +112,7 @@ func (w *world) requireNoAnswerForSymbol() {
 
 func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {
 	w := earlierClassesWorld(t)
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v1-classes")))
-	w.shards[0] = w.open(dir)
+	w.openStored("testdata/v1-classes")
 
 	// The blob was stored as Rust. It is staged as Go before the upgrade, and published after it.
 	w.setWord(3, public)

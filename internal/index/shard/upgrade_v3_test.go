@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -28,9 +27,7 @@ func version3World(t *testing.T) *world {
 
 func TestVersion3sFilesGainDefinitionsAndAreClassifiedAnew(t *testing.T) {
 	w := version3World(t)
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v3-definitions")))
-	w.shards[0] = w.open(dir)
+	w.openStored("testdata/v3-definitions")
 	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
 	w.checkThroughUpgrade("meter", "lang:c++", "lang:html")
 	for name, want := range map[string]string{"lowest": "1:bits.cc", "meters": "1:units.py", "count": "1:page.inc"} {
@@ -53,9 +50,7 @@ func movedWorld(t *testing.T) *world {
 
 func TestAnOversizedFileThatVersion3TookForEmptyIsOversizedAgain(t *testing.T) {
 	w := movedWorld(t)
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v3-moved")))
-	w.shards[0] = w.open(dir)
+	w.openStored("testdata/v3-moved")
 	v := w.now("content:insert")
 	v.ByTierOnly = true // as it is while an upgrade indexes again
 	require.EqualValues(t, 1, w.search(&wire.SearchRequest{View: v, CountOversized: true}, admin).Oversized[0])

@@ -48,6 +48,11 @@ func Places(dir string) (paths []string) {
 	return paths
 }
 
+// Rescued returns the folder for content that dir had, and what replaced it lacked.
+func Rescued(dir string) string {
+	return filepath.Join(filepath.Dir(dir), Folder, filepath.Base(dir)+".rescued")
+}
+
 // Has reports whether a copy of dir was set aside.
 func Has(dir string) bool {
 	return slices.ContainsFunc(Places(dir), func(path string) bool {

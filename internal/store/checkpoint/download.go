@@ -34,7 +34,7 @@ func Download(ctx context.Context, store objstore.Store, checkpoint *wire.Checkp
 	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_, err := assemble(ctx, store, checkpoint, nil, filepath.Clean(dir))
+	_, err := assemble(ctx, store, checkpoint, nil, filepath.Clean(dir), prepareNothing)
 	return err
 }
 

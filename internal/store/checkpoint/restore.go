@@ -20,10 +20,17 @@ import (
 // bad holds the ID of each file that was found damaged or was unread, also on success. The
 // error is ErrDamaged only if every checkpoint is.
 func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spares []string, dir string) (bad []string, err error) {
+	return ReplaceAfter(ctx, store, newestFirst, spares, dir, prepareNothing)
+}
+
+func prepareNothing(string) error { return nil }
+
+// ReplaceAfter is Replace that first calls prepare with the folder that is about to take dir's place.
+func ReplaceAfter(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spares []string, dir string, prepare func(whole string) error) (bad []string, err error) {
 	dir = filepath.Clean(dir)
 	var damage, other error
 	for _, c := range newestFirst {
-		found, err := assemble(ctx, store, c, spares, dir)
+		found, err := assemble(ctx, store, c, spares, dir, prepare)
 		bad = append(bad, found...)
 		switch {
 		case err == nil:
@@ -82,7 +89,7 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 }
 
 // assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.
-func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spares []string, dir string) (bad []string, err error) {
+func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spares []string, dir string, prepare func(whole string) error) (bad []string, err error) {
 	partial := dir + partialSuffix
 	defer os.RemoveAll(partial)
 	files, bad, err := filesOf(ctx, store, c)
@@ -91,6 +98,9 @@ func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spa
 	}
 	if bad, err = fetchAll(ctx, store, files, spares, partial); err != nil {
 		return bad, err
+	}
+	if err := prepare(partial); err != nil {
+		return nil, err
 	}
 	replaced := dir + replacedSuffix
 	if err := os.RemoveAll(replaced); err != nil {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,11 +15,11 @@ const (
 	maxLostBundles = 2000
 )
 
-// losses returns the pushes and the shards of which no good copy is left.
+// losses returns the pushes that keep some shard from going on, and the shards of which no good copy is left.
 //
 // A replica reports that it can't read a push, or can't be restored, only after it has
-// failed for a while with a store that works. Data is lost when every replica of a shard
-// says so. One that is down may have the data, so it is waited for until it is replaced.
+// failed for a while with a store that works. Data is given up when every replica of a shard
+// says one or the other. One that is down may have the data, so it is waited for until it is replaced.
 func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32) {
 	troubled := map[uint32]bool{}
 	for _, n := range s.roster.nodes {
@@ -29,11 +30,11 @@ func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(troubled)) {
-		unreadable, unrestorable := s.agreed(shard)
+		unreadable, unrestorable := s.agreed(shard, v.GivenUp)
 		if unrestorable && !v.Renewal(&shard).GetLost() {
 			shards = append(shards, shard)
 		}
-		pushes = append(pushes, slices.DeleteFunc(unreadable, v.GivenUp)...)
+		pushes = append(pushes, unreadable...)
 	}
 	return fitInEntry(pushes), shards[:min(len(shards), maxLosses)]
 }
@@ -54,26 +55,43 @@ func fitInEntry(pushes []*wire.LostPush) (some []*wire.LostPush) {
 	return some
 }
 
-// agreed returns the pushes that none of a shard's replicas can read, or else whether none can be restored.
-func (s *survey) agreed(shard uint32) (unreadable []*wire.LostPush, unrestorable bool) {
-	open := 0
+// agreed returns the pushes that a shard must go on without, or else whether none of its replicas can be restored.
+func (s *survey) agreed(shard uint32, givenUp func(*wire.LostPush) bool) (unreadable []*wire.LostPush, unrestorable bool) {
+	var stuck []*wire.ReplicaReport
 	for _, n := range s.roster.placed[shard] {
+		replica := n.replicas[shard]
 		switch {
 		case s.lost(n):
 		case s.silence(n) >= quietAfter || !slices.Contains(n.troubled, shard):
 			return nil, false
-		case n.replicas[shard] == nil:
+		case replica == nil:
 			unrestorable = true
 		default:
-			own := n.replicas[shard].Unreadable
-			if open == 0 {
-				unreadable = slices.Clone(own)
+			left := slices.DeleteFunc(slices.Clone(replica.Unreadable), givenUp)
+			if len(left) == 0 {
+				return nil, false // It is about to go on.
 			}
-			open++
-			unreadable = slices.DeleteFunc(unreadable, func(push *wire.LostPush) bool {
-				return !slices.ContainsFunc(own, func(other *wire.LostPush) bool { return other.Seq == push.Seq })
-			})
+			stuck = append(stuck, &wire.ReplicaReport{Applied: replica.Applied, Unreadable: left})
 		}
 	}
-	return unreadable, unrestorable && open == 0
+	if len(stuck) == 0 {
+		return nil, unrestorable
+	}
+	return toGiveUp(stuck), false
+}
+
+// toGiveUp returns the pushes that none of some stuck replicas can read. If there are none, each waits for a checkpoint
+// of another. Those of the foremost then go, and the others restore its checkpoint. They keep what content they have, for a refill.
+func toGiveUp(stuck []*wire.ReplicaReport) []*wire.LostPush {
+	foremost := slices.MaxFunc(stuck, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Applied, b.Applied) })
+	common := slices.Clone(foremost.Unreadable)
+	for _, replica := range stuck {
+		common = slices.DeleteFunc(common, func(push *wire.LostPush) bool {
+			return !slices.ContainsFunc(replica.Unreadable, func(other *wire.LostPush) bool { return other.Seq == push.Seq })
+		})
+	}
+	if len(common) > 0 {
+		return common
+	}
+	return foremost.Unreadable
 }

@@ -12,8 +12,8 @@ const (
 	// twinGrace is how long a push or an epoch that one replica has reached waits
 	// for the other, which would otherwise stop serving until it caught up.
 	twinGrace = 500 * time.Millisecond
-	// A twin that is still at work on a push gets longer: until the push has waited slowTwinGrace more, and
-	// slowTwinFactor times what the first replica took. One that is slower yet is given up, or it would set the pace of all pushes.
+	// A twin that is still at work on a push gets longer: slowTwinGrace, or slowTwinFactor times what the first
+	// replica took if that is more. One that is slower yet is given up, or it would set the pace of all pushes.
 	slowTwinGrace  = 30 * time.Second
 	slowTwinFactor = 8
 	// applyGrace is how long an epoch waits for a shard that none has brought there.

@@ -191,6 +191,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}
+	push.Refill = c.Commit.RefillOf != 0 // No entry before format 4 has one.
 	t.acceptWhileDamaged(push, c.Replaces)
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = t.since(3), t.meta.AgeUs

@@ -38,6 +38,7 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	resp := &wire.GetCheckpointsResponse{
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
+		AnyDamaged: !v.damage.current.IsEmpty(),
 	}
 	if req.Writer != 0 {
 		resp.WriterEnd = v.writerEnd(req.Writer)

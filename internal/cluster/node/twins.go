@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A refill goes ahead if each of its blobs is on some replica's disk. No replica may have them all, so they lend to each other.
+
+// lendTimeout lets a twin open the segments of a whole shard that it has set aside.
+const lendTimeout = time.Minute
+
+// Lend implements wire.ReplicasServer. A blob's id stands for its bytes in any history and at any epoch, so it asks for neither.
+func (n *Node) Lend(ctx context.Context, req *wire.LendRequest) (*wire.LendResponse, error) {
+	if h := (*n.hosted.Load())[req.Shard]; h != nil {
+		if r := h.open.Load(); r != nil {
+			return r.engine.Lend(ctx, h.donors(), blobIDs(req.Blobs))
+		}
+	}
+	return nil, rpc.Unavailable("shard %d isn't open here", req.Shard)
+}
+
+// borrowFromTwins passes over a twin that doesn't answer. If the refill is given up for that, a gateway makes another.
+func (r *replica) borrowFromTwins(s *staging) error {
+	layout, err := r.feed.Catalog.GetMap(s.ctx, &wire.GetMapRequest{})
+	if err != nil {
+		return err
+	}
+	if err := r.feed.largeLane.Acquire(s.ctx, shard.LentBytes); err != nil {
+		return err
+	}
+	defer r.feed.largeLane.Release(shard.LentBytes)
+	for _, twin := range layout.UpWith(r.number) {
+		if twin.Name == r.feed.Self.Name || !r.engine.LacksContent(s.push.Seq) {
+			continue
+		}
+		if err := r.engine.BorrowFrom(s.ctx, s.push.Seq, r.lenderAt(twin)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) lenderAt(twin *wire.Node) shard.Lender {
+	client := wire.NewReplicasClient(r.feed.Pool.Conn(twin.Address))
+	return func(ctx context.Context, ids [][]byte) *wire.LendResponse {
+		ctx, cancel := context.WithTimeout(ctx, lendTimeout)
+		defer cancel()
+		resp, err := client.Lend(ctx, &wire.LendRequest{Shard: r.number, Blobs: ids})
+		if err != nil {
+			slog.Warn("passing over a twin that might have had lost content", "shard", r.number, "twin", twin.Name, "reason", err)
+			return nil
+		}
+		return resp
+	}
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// stageByID stages a push to a public repository that names all its files by their ids.
+func (w *world) stageByID(files map[string]string) *testPush {
+	w.setWord(1, public)
+	p := w.newPush(1, files)
+	clear(p.sent)
+	w.stage(p, p.ops)
+	return p
+}
+
+func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
+	old := newWorld(t, 1)
+	old.push(1, map[string]string{"common.go": "func common() {}\n"})
+	replacement := old.checkpoint(old.shards[0])
+	files := map[string]string{"applied.go": "func alpha() {}\n", "staged.bin": "\x00beta", "staged.txt": "caf\xe9 gamma\n"}
+	old.push(1, map[string]string{"applied.go": files["applied.go"]})
+	staged := old.newPush(1, map[string]string{"staged.bin": files["staged.bin"], "staged.txt": files["staged.txt"]})
+	old.stage(staged, staged.ops)
+	folder, target := old.checkpoint(old.shards[0]), filepath.Join(t.TempDir(), "rescued")
+
+	rescue := func(from string) int {
+		blobs, err := Rescue(t.Context(), from, replacement, target)
+		require.NoError(t, err)
+		return blobs
+	}
+	require.Zero(t, rescue(replacement))
+	require.NoDirExists(t, target)
+	require.Equal(t, len(files), rescue(folder))
+	require.Zero(t, rescue(folder))
+
+	w := newWorld(t, 1)
+	p := w.stageByID(files)
+	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, []string{target}))
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	require.Equal(t, []string{"1:applied.go"}, w.find("symbol:alpha", admin))
+	require.Equal(t, []string{"1:staged.bin"}, w.find("is:binary", admin))
+	require.Equal(t, []string{"1:staged.txt"}, w.find("gamma", admin))
+}
+
+func TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setWord(1, public)
+	p := w.newPush(1, map[string]string{"staged.go": "alpha\n"})
+	w.stage(p, p.ops)
+	s := w.open(w.checkpoint(w.shards[0]))
+	release := s.HoldContent()
+	w.settle(s)
+	require.EqualValues(t, 1, s.Stats().Blobs)
+	release()
+	w.settle(s)
+	require.Zero(t, s.Stats().Blobs)
+}
+
+func TestAPushBorrowsWhatATwinAndItsDonorsHave(t *testing.T) {
+	files := map[string]string{"live.go": "func alpha() {}\n", "aside.bin": "\x00beta"}
+	former, twin := newWorld(t, 1), newWorld(t, 1)
+	former.push(1, map[string]string{"aside.bin": files["aside.bin"]})
+	twin.push(1, map[string]string{"live.txt": files["live.go"]})
+	donors := []string{former.checkpoint(former.shards[0])}
+
+	w := newWorld(t, 1)
+	p := w.stageByID(files)
+	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, func(context.Context, [][]byte) *wire.LendResponse { return nil }))
+	require.True(t, w.shards[0].LacksContent(p.Seq))
+	lender, _ := twin.lender(donors)
+	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, lender))
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	require.Equal(t, []string{"1:live.go"}, w.find("symbol:alpha", admin))
+	require.Equal(t, []string{"1:aside.bin"}, w.find("is:binary", admin))
+}
+
+func TestMuchContentIsLentInSeveralResponses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it indexes over 100 MB")
+	}
+	files := map[string]string{}
+	for i := range 3 {
+		files[fmt.Sprint(i, ".txt")] = strings.Repeat(fmt.Sprintf("%63d\n", i), LentBytes/2/64)
+	}
+	twin, w := newWorld(t, 1), newWorld(t, 1)
+	sent := twin.newPush(1, files)
+	twin.stage(sent, sent.ops)
+	p := w.stageByID(files)
+	lender, calls := twin.lender(nil)
+	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, lender))
+	require.False(t, w.shards[0].LacksContent(p.Seq))
+	require.Equal(t, 2, *calls)
+}
+
+// lender lends from the first shard, and counts the calls.
+func (w *world) lender(donors []string) (Lender, *int) {
+	calls := 0
+	return func(ctx context.Context, wanted [][]byte) *wire.LendResponse {
+		calls++
+		var ids []blob.ID
+		for _, id := range wanted {
+			ids = append(ids, blob.ID(id))
+		}
+		resp, err := w.shards[0].Lend(ctx, donors, ids)
+		require.NoError(w.t, err)
+		return resp
+	}, &calls
+}
