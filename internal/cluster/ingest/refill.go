@@ -39,7 +39,7 @@ var (
 // RefillDamaged tries to heal the repositories that list names, one at a time, until ctx ends.
 func (in *Ingester) RefillDamaged(ctx context.Context, list func(context.Context) ([]string, error)) {
 	type schedule struct{ first, next time.Time }
-	tried := map[string]schedule{}
+	tried, kept := map[string]schedule{}, newKeptBundles(in.cfg.Store)
 	for wait.Sleep(ctx, refillEvery/2+rand.N(refillEvery)) {
 		listCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		names, err := list(listCtx)
@@ -49,6 +49,7 @@ func (in *Ingester) RefillDamaged(ctx context.Context, list func(context.Context
 		}
 		// One that was healed is remembered for a while, so that it isn't tried in a loop if its refill is lost in turn.
 		maps.DeleteFunc(tried, func(_ string, due schedule) bool { return time.Since(due.next) > longestRefillPause })
+		kept.round++
 		for _, name := range names {
 			due, known := tried[name]
 			if !known {
@@ -57,7 +58,7 @@ func (in *Ingester) RefillDamaged(ctx context.Context, list func(context.Context
 			if time.Now().Before(due.next) {
 				continue
 			}
-			if err := in.Refill(ctx, name); err == nil {
+			if err := in.refill(ctx, name, kept); err == nil {
 				slog.Info("pushed a damaged repository again, from its tree", "repo", name)
 			} else if !known {
 				slog.Warn("a damaged repository can't be healed from what is stored", "repo", name, "reason", err)
@@ -68,8 +69,8 @@ func (in *Ingester) RefillDamaged(ctx context.Context, list func(context.Context
 	}
 }
 
-// Refill pushes a damaged repository's acknowledged commit again.
-func (in *Ingester) Refill(ctx context.Context, name string) error {
+// refill pushes a damaged repository's acknowledged commit again.
+func (in *Ingester) refill(ctx context.Context, name string, kept *keptBundles) error {
 	before, err := in.getRepo(ctx, name)
 	if err != nil {
 		return err
@@ -78,13 +79,9 @@ func (in *Ingester) Refill(ctx context.Context, name string) error {
 	if !before.NeedsFullPush || last == nil {
 		return errNothingToRefill
 	}
-	r := &refill{in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), lacking: map[blob.ID]tree.Entry{}}
-	firstGiven := slices.IndexFunc(before.KeptBundles, func(ref *wire.BundleRef) bool {
-		_, err := in.cfg.Store.Get(ctx, ref.Object, 0, 1)
-		return err == nil
-	})
-	if firstGiven >= 0 {
-		r.bundles = before.KeptBundles[firstGiven:]
+	r := &refill{
+		in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), kept: kept, bundles: before.KeptBundles,
+		lacking: map[blob.ID]tree.Entry{}, sources: map[*wire.BundleRef][]blob.ID{},
 	}
 	files, err := r.countWhole(ctx)
 	if err != nil {
@@ -104,10 +101,12 @@ type refill struct {
 	in   *Ingester
 	tree tree.Tree
 	at   wire.Point
-	// bundles are the kept ones, from the first that the store answers for.
+	kept *keptBundles
+	// bundles are those that are kept, the likeliest first.
 	bundles []*wire.BundleRef
-	// lacking holds the first file of each blob that no replica has.
+	// lacking holds the first file of each blob that no replica has, and sources those blobs by the bundle that has them.
 	lacking map[blob.ID]tree.Entry
+	sources map[*wire.BundleRef][]blob.ID
 }
 
 // countWhole counts the tree's files. It fails if the content of one is gone, before anything has been stored in vain.
@@ -123,56 +122,68 @@ func (r *refill) countWhole(ctx context.Context) (files int, err error) {
 			batch = append(batch, entry)
 		}
 		if len(batch) == lookupBatch {
-			r.noteLacking(ctx, batch)
+			if err := r.locate(ctx, batch); err != nil {
+				return 0, err
+			}
 			batch = batch[:0]
 		}
-		if len(r.lacking) > 0 && len(r.bundles) == 0 {
-			return 0, errContentIsGone
-		}
 	}
-	r.noteLacking(ctx, batch)
-	return files, r.readLacking(ctx, func(tree.Entry, []byte) error { return nil })
+	return files, r.locate(ctx, batch)
 }
 
-func (r *refill) noteLacking(ctx context.Context, files []tree.Entry) {
+// locate finds the content of some files on a replica, or else in a bundle.
+func (r *refill) locate(ctx context.Context, files []tree.Entry) error {
 	ids := make([]blob.ID, len(files))
 	for i, file := range files {
 		ids[i] = file.Blob
 	}
 	found := r.in.cfg.FindAnywhere(ctx, r.at, ids)
+	left := map[blob.ID]bool{}
 	for _, file := range files {
 		if _, noted := r.lacking[file.Blob]; !noted && found[file.Blob] == nil {
-			r.lacking[file.Blob] = file
+			r.lacking[file.Blob], left[file.Blob] = file, true
 		}
-	}
-}
-
-// readLacking passes each lacking blob once, from the bundles.
-func (r *refill) readLacking(ctx context.Context, each func(file tree.Entry, content []byte) error) error {
-	left, onShard := map[blob.ID]bool{}, map[uint32]bool{}
-	for id := range r.lacking {
-		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
 	}
 	for _, ref := range r.bundles {
 		if len(left) == 0 {
 			break
 		}
-		data, err := r.in.cfg.Store.Get(ctx, ref.Object, 0, -1)
-		if err != nil {
-			continue // What is lacking may be in the others.
-		}
-		for stored := range bundle.Blobs(data, ref, func(shard uint32) bool { return onShard[shard] }) {
-			id := blob.ID(stored.Id)
-			if !left[id] {
-				continue
-			}
-			delete(left, id)
-			if err := each(r.lacking[id], stored.Content); err != nil {
-				return err
+		for _, id := range r.kept.list(ctx, ref) {
+			if left[id] {
+				delete(left, id)
+				r.sources[ref] = append(r.sources[ref], id)
 			}
 		}
 	}
 	if len(left) > 0 {
+		return errContentIsGone
+	}
+	return nil
+}
+
+// readFrom passes some lacking blobs, which a bundle was found to have.
+func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.ID, each func(file tree.Entry, content []byte) error) error {
+	left, onShard := map[blob.ID]bool{}, map[uint32]bool{}
+	for _, id := range ids {
+		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
+	}
+	data, err := r.in.cfg.Store.Get(ctx, ref.Object, 0, -1)
+	if err != nil {
+		r.kept.forget(ref)
+		return err
+	}
+	for stored := range bundle.Blobs(data, ref, func(shard uint32) bool { return onShard[shard] }) {
+		id := blob.ID(stored.Id)
+		if !left[id] {
+			continue
+		}
+		delete(left, id)
+		if err := each(r.lacking[id], stored.Content); err != nil {
+			return err
+		}
+	}
+	if len(left) > 0 {
+		r.kept.forget(ref)
 		return errContentIsGone
 	}
 	return nil
@@ -185,11 +196,13 @@ func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushH
 	if err := write(header); err != nil {
 		return err
 	}
-	err := r.readLacking(ctx, func(file tree.Entry, content []byte) error {
-		return write(api.PushLine{PathBase64: file.Path, Attributes: file.Attributes.Unpack(), ContentBase64: content})
-	})
-	if err != nil {
-		return err
+	for ref, ids := range r.sources {
+		err := r.readFrom(ctx, ref, ids, func(file tree.Entry, content []byte) error {
+			return write(api.PushLine{PathBase64: file.Path, Attributes: file.Attributes.Unpack(), ContentBase64: content})
+		})
+		if err != nil {
+			return err
+		}
 	}
 	for entry, err := range r.tree.Scan(ctx) {
 		if err != nil {
@@ -214,7 +227,7 @@ func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushH
 }
 
 // anyReplica finds a blob wherever it is left. A replica that has it only in a folder that was set aside takes
-// it from there, and one that lacks it gets past the refill with a checkpoint of the one that has it.
+// it from there, and one that lacks it borrows it from its twin.
 type anyReplica func(context.Context, wire.Point, []blob.ID) map[blob.ID]*wire.Found
 
 // Lookup implements Blobs.

@@ -2,12 +2,14 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -19,11 +21,13 @@ type damagedCluster struct {
 	// afterRead runs once, after the first read of the repository.
 	afterRead func()
 	accept    *wire.Accept
+	bundles   []*wire.BundleRef
+	kept      *keptBundles
 }
 
 func (d *damagedCluster) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
 	resp, err := d.cluster.GetRepo(ctx, req)
-	resp.NeedsFullPush = true
+	resp.NeedsFullPush, resp.KeptBundles = true, d.bundles
 	if do := d.afterRead; do != nil {
 		d.afterRead = nil
 		do()
@@ -49,7 +53,7 @@ func (d *damagedCluster) Submit(_ context.Context, command *wire.Command) (*wire
 func (d *damagedCluster) refill(t *testing.T) error {
 	cfg := d.cfg
 	cfg.Catalog, cfg.FindAnywhere = d, d.findAnywhere
-	return New(cfg).Refill(t.Context(), full("").Repo)
+	return New(cfg).refill(t.Context(), full("").Repo, d.kept)
 }
 
 func (c *cluster) entriesOf(t *testing.T, commit *wire.Commit) (entries []tree.Entry) {
@@ -88,4 +92,41 @@ func TestARefillNeedsAllContentAndLandsOnNoLaterCommit(t *testing.T) {
 	d.afterRead = func() { c.must(full("c2"), inline("plain", "b")) }
 	require.Equal(t, api.CodeBaseMismatch, outcome(d.refill(t)))
 	require.Nil(t, d.accept)
+}
+
+// countedSource counts the reads of each object, and fails for one.
+type countedSource struct {
+	bundle.Source
+	reads   map[string]int
+	failing string
+}
+
+func (s *countedSource) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	s.reads[name]++
+	if name == s.failing {
+		return nil, errors.New("the store fails")
+	}
+	return s.Source.Get(ctx, name, offset, length)
+}
+
+func TestRefillsThatFailDoNotDownloadTheKeptBundlesAgain(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("first", "a"))
+	c.must(change("c1", "c2"), inline("second", "b"))
+	good, failing := c.accepts[0].Bundles[0], c.accepts[1].Bundles[0]
+	store := &countedSource{Source: c.cfg.Store, reads: map[string]int{}, failing: failing.Object}
+	d := &damagedCluster{cluster: c, lacksContent: true, bundles: []*wire.BundleRef{failing, good}, kept: newKeptBundles(store)}
+
+	const rounds, repos = 3, 4
+	for range rounds {
+		for range repos {
+			require.ErrorIs(t, d.refill(t), errContentIsGone)
+		}
+		d.kept.round++
+	}
+	require.Equal(t, map[string]int{good.Object: 1, failing.Object: rounds}, store.reads)
+
+	store.failing = ""
+	require.NoError(t, d.refill(t))
+	require.Equal(t, c.entriesOf(t, c.accepts[1].Commit), c.entriesOf(t, d.accept.Commit))
 }
