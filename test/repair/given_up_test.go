@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // awaitFiles waits for an answer from every shard with exactly these files.
@@ -243,6 +244,20 @@ func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
 	w["o/new"] = []contract.File{onSecondShard}
 	c.wipe(process)
 	c.requireAll(w, "o/old")
+}
+
+func TestSearchableContentCanBeNamedByIDJustAfterAnotherBundleIsLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "for some seconds after a bundle is given up, a push that names searchable content by its id gets 422")
+	c := launch(t, 1, 1)
+	w := c.fill()
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", files("lost", 2)) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w, "o/lost")
+	searchable := w["o/first"][0]
+	c.push(contract.Push{Repo: "o/copy", Commit: "1", Full: true, Files: []contract.File{{Path: searchable.Path, Blob: contract.BlobID(searchable.Content)}}})
 }
 
 func TestEitherReplicaAloneStoresWhatARefillHasNamed(t *testing.T) {

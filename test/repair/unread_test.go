@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,4 +120,22 @@ func TestARepositoryThatHasLostItsTreeTooStopsNoBackup(t *testing.T) {
 		require.Contains(t, output.Stdout, "o/unlucky")
 		return nil
 	})
+}
+
+func TestABundleThatFailsOnlyBrieflyIsNotGivenUp(t *testing.T) {
+	// It is over the time after which an absent bundle is given up, and half of that for one that only fails.
+	const briefly = 15 * time.Second
+	c := start(t, 1, 1)
+	w := c.fill()
+	w["o/waiting"] = files("waiting", 5)
+	c.kill(harness.Shard)
+	mend := c.failFor(c.made("bundle", func() { c.pushFull("o/waiting", "1", w["o/waiting"]) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	process := c.Members(harness.Shard)[0]
+	c.awaitLog("found damage in the object store", process)
+	time.Sleep(briefly)
+	mend()
+	c.requireAll(w)
+	require.NotContains(t, process.Log(), "going on without a push")
 }

@@ -177,23 +177,23 @@ func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
 			return err
 		}
 	}
-	return r.confirm(obstacles)
+	down := r.probeStore(r.ctx)
+	r.confirm(obstacles, down == nil, time.Now())
+	return down
 }
 
 // confirm becomes sure of the obstacles that have lasted, if the store works. If it doesn't, their time starts again.
-func (r *replica) confirm(obstacles []*obstacle) error {
-	down := r.probeStore(r.ctx)
+func (r *replica) confirm(obstacles []*obstacle, storeWorks bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, o := range obstacles {
-		if down != nil {
-			o.since = time.Now()
+		if !storeWorks {
+			o.since = now
 		}
 		patience := sureAfter
 		if o.onlyUnread.Load() {
 			patience = unreadSureAfter
 		}
-		o.sure = o.noContent != nil || time.Since(o.since) >= patience
+		o.sure = o.noContent != nil || now.Sub(o.since) >= patience
 	}
-	return down
 }
