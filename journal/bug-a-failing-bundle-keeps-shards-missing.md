@@ -23,6 +23,7 @@ A store with some hosts down may well fail for the tree too. At first the shards
 That isn't done for every lost push, since a repository that nobody pushes again would keep others' deleted content for good.
 
 **Test.** `TestABundleThatCannotBeReadKeepsNoShardMissing`, `TestAWithheldRepositoryLosesNothingHoweverLongItsBundleCannotBeRead` and `TestNoPushIsPassedOverBeforeItsBundlesAreKept`.
+`TestABundleThatFailsOnlyBrieflyIsNotGivenUp` and `TestAPushIsReportedUnreadableOnlyAfterFailingLongBesideAStoreThatWorks` both fail if the 30 seconds are cut to the 10 of an absent bundle.
 
 **Cost.** The shards are missing for about 40 seconds first, also if the repository is deleted meanwhile. Each further bad bundle of a damaged repository takes its own verdict, where it was skipped at once.
 A bad bundle stays in the store until no repository is damaged. Log format 4.

@@ -23,7 +23,7 @@ A restore first copies the content that its checkpoint lacks into `set-aside/sha
 The folder is removed once the replica has caught up, no repository is damaged, and the shard's checkpoints are good.
 A replica also drops no content from its start until it has caught up, because what it had staged before has no location yet.
 
-**Tests.** `TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther` requires every file back, and then again from the store alone. Also `TestDataIsLostOnlyIfEveryReplicaSaysSo`,
+**Tests.** `TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther` requires every file back, and then again from the store alone. Without the rescue, the later push stays lost in it. Also `TestDataIsLostOnlyIfEveryReplicaSaysSo`,
 `TestWhatOnlyAReplacedFolderHasIsRescuedOnce` and `TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld`.
 
 **Cost.** The later push's repository is withheld for some seconds, until its refill, which needs its tree. A restore over an old folder opens the segments of both, and compares their ids.

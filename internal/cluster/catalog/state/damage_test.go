@@ -172,6 +172,19 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	}
 }
 
+func TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
+	knownbug.Expect(t, "a deleted repository's bundle that was given up stays in the store while any other repository is damaged")
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/deleted"), setPublic("o/damaged"))
+	deleted, damaged := h.pushBundle("o/deleted", &wire.Commit{Id: "c1"}), h.pushBundle("o/damaged", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{deleted.Seq, damaged.Seq}, LostPushes: []*wire.LostPush{deleted, damaged}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}})
+	for range 3 {
+		h.passFloor()
+	}
+	h.view(func(v *View) { require.False(t, v.held(deleted.Bundles[0])) })
+}
+
 func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/r"))
