@@ -4,7 +4,8 @@
 
 **Cause.** The API merges ranges that overlap, and they were printed as they came. A suggestion's notes dropped the reasons `lines` and `locations`.
 
-**Fix.** The command matches the line again, and prints the matches that make up a merged range. For a `symbol:` term it tries the line's words, and the definitions that the grammar for the file's name finds in that line, which gives the names with punctuation. One of those stays merged if the grammar needs other lines to see it. Those notes are printed as labels.
+**Fix.** The command matches the line again, and prints the matches that make up a merged range. For a `symbol:` term it tries the line's words, and the definitions that the file's grammar finds in that line, which gives the names with punctuation. One of those stays merged if the grammar needs other lines to see it. Those notes are printed as labels.
+A tester of the clients found that a version which told the language from the path and one line missed a script's, which is in its first line. The result's language now counts. An export names none, so there the path does, and failing that every grammar is tried.
 
 **Test.** `TestOnlyMatchesAndAllThatIsLeftOut` and `TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt`.
 

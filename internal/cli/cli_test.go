@@ -228,10 +228,12 @@ func TestOnlyMatchesPartsADefinitionFromWhatOverlapsIt(t *testing.T) {
 		{"def is_set?(x)", `symbol:/set\?$/ "?(x"`, "is_set?", "?(x"},
 		{"def is_set?(x)", `symbol:/^is_/ "?(x"`, "is_set?", "?(x"},
 	} {
-		s := newStub(t, `{"results": [{"locations": [{"repo": "o/r", "path": "a.rb"}],
-			"lines": [{"number": 1, "text": "`+c.text+`", "definition": true, "ranges": [[4, 13]]}]}]}`)
-		stdout, _, _ := run(t, "search", "--server", s.url, "-o", c.terms)
-		require.Equal(t, "o/r/a.rb:1:"+c.name+"\no/r/a.rb:1:"+c.other+"\n", stdout, c.terms)
+		for path, language := range map[string]string{"a.rb": "", "script": "Ruby", "exported-script": ""} {
+			s := newStub(t, `{"results": [{"language": "`+language+`", "locations": [{"repo": "o/r", "path": "`+path+`"}],
+				"lines": [{"number": 1, "text": "`+c.text+`", "definition": true, "ranges": [[4, 13]]}]}]}`)
+			stdout, _, _ := run(t, "search", "--server", s.url, "-o", c.terms)
+			require.Equal(t, "o/r/"+path+":1:"+c.name+"\no/r/"+path+":1:"+c.other+"\n", stdout, c.terms)
+		}
 	}
 }
 

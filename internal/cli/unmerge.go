@@ -19,8 +19,8 @@ var usualName = regexp.MustCompile(`[\pL\pM\pN_$]+`)
 type finder struct {
 	texts []*match.Matcher
 	names []nameTerm
-	// grammar is that of the file.
-	grammar symbols.Grammar
+	// grammars are those that the file may be written in.
+	grammars []symbols.Grammar
 }
 
 // nameTerm is a symbol: term.
@@ -62,16 +62,26 @@ func candidatesOf(term query.Term) *regexp.Regexp {
 	return usualName
 }
 
-// enter begins the lines of a file. An export's results name no language, so it is told from the path and those lines.
+// enter begins the lines of a file.
 func (f *finder) enter(result api.Result) {
-	if len(f.names) == 0 || len(result.Locations) == 0 {
-		return
+	if len(f.names) > 0 {
+		f.grammars = grammarsOf(result)
 	}
-	var text []byte
-	for _, line := range result.Lines {
-		text = append(text, line.Text+"\n"...)
+}
+
+// grammarsOf allows for an export's results, which name no language. If the path doesn't tell it either, as a script's doesn't, it may be any.
+func grammarsOf(result api.Result) (grammars []symbols.Grammar) {
+	language := result.Language
+	if language == "" && len(result.Locations) > 0 {
+		language = linguist.NewFile(nil).Classify(result.Locations[0].Path).Language
 	}
-	f.grammar = symbols.GrammarOf(linguist.NewFile(text).Classify(result.Locations[0].Path).Language)
+	if grammar := symbols.GrammarOf(language); grammar != symbols.None {
+		return []symbols.Grammar{grammar}
+	}
+	for grammar := symbols.C; grammar <= symbols.Component; grammar++ {
+		grammars = append(grammars, grammar)
+	}
+	return grammars
 }
 
 // matchesIn returns the matches of all terms by their start, and the longest first.
@@ -94,8 +104,10 @@ func (f *finder) matchesIn(line api.Line) (found [][2]int) {
 func (f *finder) namesIn(text []byte) (found [][2]int) {
 	// The grammar knows names with punctuation, but misses a definition that takes more than this line.
 	var defined [][]int
-	for _, symbol := range symbols.Find(f.grammar, text, nil) {
-		defined = append(defined, []int{symbol.Start, symbol.End})
+	for _, grammar := range f.grammars {
+		for _, symbol := range symbols.Find(grammar, text, nil) {
+			defined = append(defined, []int{symbol.Start, symbol.End})
+		}
 	}
 	for _, term := range f.names {
 		for _, at := range append(term.candidates.FindAllIndex(text, -1), defined...) {
