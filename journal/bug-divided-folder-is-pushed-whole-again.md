@@ -19,7 +19,7 @@ Folders that the list doesn't show at their places are now looked up by name at 
 
 The refusal's hint said that `--repo` would replace the files, and `spur up` gave the hint of another refusal. Both now say how the division ends, and what the readers then see.
 
-**What no mark can cover.** The server must have heard of the division. If it is restored from before that, or the push that found it never landed, and the clone leaves before any other push, the folder looks like one that only gained files.
+**What no mark can cover.** The server must have heard of the division. If it is restored from before that, or the push that found it failed or couldn't prove that the repository was its own, and the clone leaves before any other push, the folder looks like one that only gained files.
 
 **Tests.** `TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft`, `TestOnlyItsNameEndsAFoldersDivision`, `TestAPushThatADivisionOvertakesIsRefused`, `TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed`, `TestADividedFolderStaysSoForAFollowerUntilItIsNamed`.
 

@@ -2,12 +2,12 @@
 
 **Found by** a tester of the clients.
 
-**How it showed.** After `spur repo rename`, `spur up` and `spur push` took a folder for another one if most of its files were images, were ignored by a `.gitignore` above it, or lay in a clone.
+**How it showed.** After `spur repo rename`, `spur up` and `spur push` took a folder for another one if most of its files were images, were ignored by a `.gitignore` above it, or lay in a clone. While its shards were down, that was so for any changed folder, after 15 s for each path.
 
-**Cause.** The sample of its paths came from a listing that lacked its push's rules. And a path counted only if the server gave its text, which it refuses for a binary or an oversized file.
+**Cause.** The sample of its paths came from a listing that lacked its push's rules. And a path counted only if the server gave its text, which needs a shard, and is refused for a binary or an oversized file.
 
-**Fix.** The sample is listed as the push is, and those two refusals count as a path that the repository has.
+**Fix.** The sample is listed as the push is, and is looked up in the repository's lists of folders, which come from the store.
 
-**Test.** `TestARenamedFolderIsComparedAsItIsPushed`.
+**Test.** `TestARenamedFolderIsComparedAsItIsPushed`. The tests' model of the server no longer serves any file's text.
 
-**Cost.** None.
+**Cost.** Up to 16 lists of up to 5,000 entries. A repository that is damaged, or whose first push isn't searchable yet, has no lists, so a changed folder then needs `--repo`.

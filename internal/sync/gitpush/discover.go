@@ -26,6 +26,8 @@ type Found struct {
 	Loose []string
 	// hidden lists the folders that weren't searched to the end, and workTrees those whose ignored folders were passed over.
 	hidden, workTrees []string
+	// passedOver are the plain folders that would be sources if the server had them.
+	passedOver []string
 }
 
 // Notice is the lines that tell the user what was left out, or "". It may read all of the hidden and ignored folders.
@@ -112,6 +114,7 @@ func (f *Found) addFolders(root string, inside contents) {
 	}
 	f.Loose = append(f.Loose, inside.loose...)
 	f.hidden = append(f.hidden, inside.hidden...)
+	f.passedOver = append(f.passedOver, inside.passedOver...)
 }
 
 // setRepeatsAside fills in Repeats. The source that stands for one finds any repository that was pushed under its names.
@@ -163,7 +166,9 @@ type contents struct {
 	divided []string
 	// loose and hidden are the files and hidden folders that belong to no source.
 	loose, hidden []string
-	empty         bool
+	// passedOver are the folders that are no sources, as they are divided or empty.
+	passedOver []string
+	empty      bool
 }
 
 func (s *survey) search(dir string) (contents, error) {
@@ -205,7 +210,7 @@ func (s *survey) searchFolder(path string) contents {
 	case err != nil:
 		return contents{folders: []string{path}} // Its push will say that it can't be read, and spare the others.
 	case inside.empty && !s.hasFolder(path):
-		return contents{} // An empty folder becomes a repository only if the user names it.
+		return contents{passedOver: []string{path}} // An empty folder becomes a repository only if the user names it.
 	}
 	return s.divide(path, inside)
 }
@@ -213,7 +218,7 @@ func (s *survey) searchFolder(path string) contents {
 func (c *contents) add(more contents) {
 	c.repos, c.folders = append(c.repos, more.repos...), append(c.folders, more.folders...)
 	c.loose, c.hidden = append(c.loose, more.loose...), append(c.hidden, more.hidden...)
-	c.divided = append(c.divided, more.divided...)
+	c.divided, c.passedOver = append(c.divided, more.divided...), append(c.passedOver, more.passedOver...)
 }
 
 // divide decides whether a plain folder is one source. If so, the folders under it are sources too only if the server has them.
@@ -227,6 +232,7 @@ func (s *survey) divide(dir string, inside contents) contents {
 	delete(s.followed, dir)
 	l, isKnown := s.layoutAt(dir)
 	if !isKnown {
+		inside.passedOver = append(inside.passedOver, dir)
 		return inside
 	}
 	inside.folders = append(inside.folders, dir)

@@ -17,8 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/sync/git"
 )
@@ -29,8 +27,6 @@ const (
 	timestampGrain = 2 * time.Second
 	// restlessFor is how recently a file was written to count as one that may keep changing.
 	restlessFor = time.Minute
-	// sampleFiles is how many paths are looked up to tell whether a repository came from a folder.
-	sampleFiles = 16
 )
 
 // errChanged means that a folder changed between being listed and being sent.
@@ -262,32 +258,6 @@ func (f *folder) changes(_ context.Context, _, commit string) change {
 		}
 	}
 	return change{commit: commit, full: true, files: files, rules: files}
-}
-
-// resembles reports whether a repository is likely an earlier state of the folder. A folder has no
-// history to prove that, so it is enough that the repository has half of a sample of its paths.
-func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	commit, err := f.head(ctx)
-	if err != nil || commit == withLayout(repo.AcknowledgedCommit, layoutOf(commit)) {
-		return err == nil
-	}
-	samples, shared := min(len(f.entries), sampleFiles), 0
-	for i := range samples {
-		if hasPath(ctx, c, repo, f.entries[i*len(f.entries)/samples].path) {
-			shared++
-		}
-	}
-	return shared > 0 && 2*shared >= samples
-}
-
-// hasPath counts a binary or an oversized file too, whose text is refused.
-func hasPath(ctx context.Context, c *client.Client, repo *api.Repo, path string) bool {
-	content, err := c.File(ctx, repo.Name, path, "")
-	if err != nil {
-		return api.HasCode(err, api.CodeInvalidRequest) || api.HasCode(err, api.CodeTooLarge)
-	}
-	_ = content.Close() // Only the path matters.
-	return true
 }
 
 func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {

@@ -36,6 +36,9 @@ type Identity struct {
 	Adopt bool
 	// NoFork says that the user or its host has given it this name, so holding the repository's commit is proof enough.
 	NoFork bool
+
+	// hasNamesake is set by Locate if one of its names has a plain folder from its path on another machine, which it isn't proved to be.
+	hasNamesake bool
 }
 
 // introducePeers fills in Peers, for sources that are pushed together.
@@ -78,6 +81,8 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 			return true, nil
 		case repo.Source == "" && slices.Contains(id.ShortNames, name):
 			sourceless = append(sourceless, repo)
+		case isOfFolder(repo) && areAlike(ParseOrigin(repo.Source).Place, id.Origin.Place):
+			id.hasNamesake = true
 		}
 	}
 	for _, repo := range sourceless {

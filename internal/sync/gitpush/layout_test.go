@@ -56,6 +56,24 @@ func TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft(t *testing.T)
 	}
 }
 
+func TestAFolderThatAMachineWithANewNameCannotProveIsRefusedAndNotPassedOver(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		for _, isEmpty := range []bool{false, true} {
+			s, src := pushedFolder(t)
+			setSource(t, s, "me/src", "file://before"+gitpush.FolderOf(gitpush.LocalPlace(src.Path)))
+			s.PushOnly = pushOnly
+			require.NoError(t, os.RemoveAll(src.Path))
+			pushtest.Folder(t, src.Path, nil)
+			pushtest.Init(t, src.Join("../tool"))
+			if !isEmpty {
+				pushtest.Init(t, src.Join("clone"))
+			}
+			require.Contains(t, pushUnnamed(t, s, src.Join("..")), "refused", "push token: %v, empty: %v", pushOnly, isEmpty)
+			require.Equal(t, firstFiles, s.Files("me/src"))
+		}
+	}
+}
+
 func TestOnlyItsNameEndsAFoldersDivision(t *testing.T) {
 	s, src := pushedFolder(t)
 	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})

@@ -2,7 +2,6 @@ package gitpush
 
 import (
 	"context"
-	"maps"
 	"path/filepath"
 	"slices"
 
@@ -74,7 +73,7 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 	if err != nil {
 		return err
 	}
-	under := slices.Collect(maps.Keys(s.split))
+	under := found.passedOver
 	for _, source := range found.Sources {
 		under = append(under, source.Path)
 	}
@@ -89,6 +88,8 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 		}
 		if repo != nil {
 			s.note(source.Origin.Place, repo)
+		} else if source.hasNamesake {
+			s.folders[source.Origin.Place] = whole // It stays a source, so that its push says why it can't go on.
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,10 +78,7 @@ func NewServer(t testing.TB) *Server {
 	}))
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
-	mux.HandleFunc("GET /api/v1/file", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Spur-Blob", "any")
-		s.handle(s.file)(w, r)
-	})
+	mux.Handle("GET /api/v1/tree", s.handle(s.tree))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			s.BeforePush()
@@ -290,19 +288,18 @@ func (s *Server) nextVersion() string {
 	return strconv.Itoa(s.versions)
 }
 
-// file answers with a file's content, as a JSON string.
-func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
-	if repo := s.repos[r.FormValue("repo")]; repo != nil {
-		switch content, ok := repo.files[r.FormValue("path")]; {
-		case content == Oversized:
-			return nil, &api.Error{Code: api.CodeTooLarge, Message: "oversized"}
-		case strings.Contains(content, "\x00"):
-			return nil, errInvalid
-		case ok:
-			return content, nil
+// tree lists a folder's files. The model has no shards, and so serves no file's text.
+func (s *Server) tree(r *http.Request, _ *json.Decoder) (any, *api.Error) {
+	var list api.Tree
+	for name := range cmp.Or(s.repos[r.FormValue("repo")], &repo{}).files {
+		if dir, base := path.Split(name); dir == r.FormValue("path") {
+			list.Entries = append(list.Entries, api.TreeEntry{Name: base, Type: api.EntryFile})
 		}
 	}
-	return nil, errNotFound
+	if len(list.Entries) == 0 {
+		return nil, errNotFound
+	}
+	return list, nil
 }
 
 // blobs returns every content that some repository holds, by id.
