@@ -3,15 +3,17 @@ package ingest
 import (
 	"io"
 	"runtime"
+	"sync"
+	"time"
 )
 
 // cores bounds the goroutines that do one kind of work for pushes. Go has no priorities, so a search would wait behind all of them at each of its steps.
 type cores chan struct{}
 
-// newCores leaves a quarter of the process's cores free, and at least one if it has several.
+// newCores leaves a quarter of the process's cores free, rounded up, if it has several.
 func newCores() cores {
 	all := runtime.GOMAXPROCS(0)
-	return make(cores, max(1, all-max(1, all/4)))
+	return make(cores, max(1, all*3/4))
 }
 
 // use runs work that waits for nothing, once a core is free.
@@ -29,6 +31,42 @@ func (c cores) take() {
 }
 
 func (c cores) release() { <-c }
+
+// restingCores are cores of which a quarter stays free in time, where it can't in number, as on a gateway with one core.
+// While a process is never idle, each of a search's steps waits for a time slice of the pushes'. During a rest, none does.
+type restingCores struct {
+	cores
+	mu sync.Mutex
+	// owed is the rest that has yet to be taken.
+	owed time.Duration
+}
+
+// A rest is long enough for all of a search's steps. Its upper bound is for work that only seemed long, because the process was paused.
+const shortestRest, longestRest = 5 * time.Millisecond, 100 * time.Millisecond
+
+// use is that of cores, but may keep the core from the next for a while after it has returned.
+func (c *restingCores) use(work func()) {
+	c.take()
+	began := time.Now()
+	work()
+	if rest := c.restAfter(time.Since(began)); rest > 0 {
+		time.AfterFunc(rest, c.release)
+		return
+	}
+	c.release()
+}
+
+func (c *restingCores) restAfter(worked time.Duration) (rest time.Duration) {
+	// The process may have fewer cores by now than it began with.
+	excess := float64(cap(c.cores))/(0.75*float64(runtime.GOMAXPROCS(0))) - 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.owed += time.Duration(max(0, excess) * float64(worked))
+	if c.owed >= shortestRest {
+		rest, c.owed = min(c.owed, longestRest), 0
+	}
+	return rest
+}
 
 // onCore has a core while it reads.
 type onCore struct {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,4 +31,32 @@ func TestALineOfPushesLetsOtherGoroutinesRun(t *testing.T) {
 	}
 	require.Less(t, done.Load(), int64(pushes/2))
 	line.Wait()
+}
+
+func TestALineOfPushesLeavesAQuarterOfTheCoresIdle(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	const pushes, each = 3000, time.Millisecond
+	for _, test := range []struct {
+		atStart, now int
+		busy         float64
+	}{{1, 1, 0.75}, {3, 1, 0.75}, {2, 2, 1}, {4, 4, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			runtime.GOMAXPROCS(test.atStart)
+			c, began := newCluster(t), time.Now()
+			runtime.GOMAXPROCS(test.now)
+			var line sync.WaitGroup
+			for range pushes {
+				line.Go(func() { c.working.use(func() { time.Sleep(each) }) })
+			}
+			line.Wait()
+			require.InEpsilon(t, test.busy, float64(pushes*each)/float64(time.Since(began)), 0.01, "%+v", test)
+		})
+	}
+}
+
+func TestAPauseOfTheProcessIsNotFollowedByALongRest(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	c := &restingCores{cores: newCores()}
+	require.Equal(t, longestRest, c.restAfter(time.Minute))
+	require.Zero(t, c.restAfter(0))
 }

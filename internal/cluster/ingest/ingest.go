@@ -73,7 +73,8 @@ type Ingester struct {
 	overdraft *semaphore.Weighted
 	memory    *memoryPool
 	// working is for parsing and compressing. Decompressing is apart, or a large push would wait behind all that for each piece of its body.
-	working, decompressing cores
+	working       *restingCores
+	decompressing cores
 }
 
 // New returns an Ingester.
@@ -87,7 +88,7 @@ func New(cfg Config) *Ingester {
 		smallWork:     admit.NewRoom(smallWorkBudget),
 		spool:         admit.NewRoom(spoolBudget),
 		overdraft:     semaphore.NewWeighted(1),
-		working:       newCores(),
+		working:       &restingCores{cores: newCores()},
 		decompressing: newCores(),
 		memory:        newMemoryPool(memoryBudget),
 		longLines:     semaphore.NewWeighted(longLineBudget),

@@ -270,7 +270,7 @@ func TestSmallPushesShareABudgetOfWhichASenderHasHalf(t *testing.T) {
 func TestPushesWaitForTheirCoresButHoldNoneForASlowClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		require.Less(t, cap(c.working), max(2, runtime.GOMAXPROCS(0)))
+		require.Less(t, cap(c.working.cores), max(2, runtime.GOMAXPROCS(0)))
 		for range cap(c.decompressing) {
 			silent, end := io.Pipe()
 			defer end.Close()
@@ -278,7 +278,7 @@ func TestPushesWaitForTheirCoresButHoldNoneForASlowClient(t *testing.T) {
 			synctest.Wait()
 			require.Empty(t, c.decompressing)
 		}
-		for range cap(c.working) {
+		for range cap(c.working.cores) {
 			c.working.take()
 		}
 		time.AfterFunc(time.Second, c.working.release)

@@ -51,6 +51,7 @@ type Client struct {
 	hedges                       hedge.Budget
 	seeks                        *rate.Limiter
 	names                        *names
+	pins                         sharedPins
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
 	// reportFailed says that the last report didn't reach the leader.
@@ -245,20 +246,6 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return nil, &api.Error{Code: r.Code, Message: r.Message, Hint: r.Hint}
 	}
 	return result, nil
-}
-
-// HoldPin pins now, and renews the pin until ctx ends. A pin that lapses costs
-// its holder a refusal later, never a wrong answer.
-func (c *Client) HoldPin(ctx context.Context, req *wire.PinRequest) error {
-	if _, err := c.Pin(ctx, req); err != nil {
-		return err
-	}
-	go func() {
-		for wait.Sleep(ctx, leader.PinRenewal) {
-			_, _ = c.Pin(ctx, req) // The next renewal tries again.
-		}
-	}()
-	return nil
 }
 
 // AccessTable fetches a copy of the current access table.
