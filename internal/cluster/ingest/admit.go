@@ -23,6 +23,8 @@ const (
 	// A large push holds chunks and an open bundle, and for each file its place in a sorted run and in a set.
 	memoryPerPush = 48 << 20
 	memoryPerFile = 96
+	// sparePathMemory of those is for paths that pack badly. One push at a time may go past it, up to limits.PushPathBytes.
+	sparePathMemory = 16 << 20
 	// While its client is slow, it keeps the chunk that is arriving and the buffers of its run.
 	memoryWhileSlow = 3 * chunkBytes
 	// smallWorkBudget is for small pushes that need over freeWork for the stored tree and their operations.
@@ -131,7 +133,7 @@ func (p *push) pace(ctx context.Context, arrived time.Time) error {
 	return ctx.Err()
 }
 
-// admitSmall waits until a small push may go on. It must then end with endSmallWork.
+// admitSmall waits until a small push may go on. It must then end with release.
 func (p *push) admitSmall(from account) (err error) {
 	stored := p.in.cfg.Trees.Open(p.last.GetTree())
 	need := p.header.Files*memoryPerOp + stored.ApplyMemory(p.header.Files)
@@ -148,9 +150,13 @@ func (p *push) admitSmall(from account) (err error) {
 	return err
 }
 
-func (p *push) endSmallWork() {
+// release gives back what the push needed until it was stored.
+func (p *push) release() {
 	if p.smallWork != nil {
 		p.smallWork.Leave()
+	}
+	if p.hasLongPaths {
+		p.in.longPaths.Release(1)
 	}
 }
 
@@ -184,6 +190,16 @@ func (p *push) holdAll(ctx context.Context) error {
 	return nil
 }
 
+// chargePaths has a push whose paths have outgrown its memory wait until it is the only one.
+func (p *push) chargePaths(ctx context.Context) error {
+	if p.hasLongPaths || p.changes.Size() <= sparePathMemory+p.header.Files*memoryPerFile {
+		return nil
+	}
+	err := acquire(ctx, p.in.longPaths, 1, "pushes of very long paths")
+	p.hasLongPaths = err == nil
+	return err
+}
+
 // holdOnly gives back all of the push's memory but so many bytes.
 func (p *push) holdOnly(bytes int) { p.in.memory.holdOnly(&p.memory, int64(bytes)) }
 
@@ -199,7 +215,7 @@ func (p *push) nextChunk(ctx context.Context, lines *lineReader, finishParsing f
 		if idleErr == nil && p.out.fillsSlowly() {
 			idleErr = p.out.upload()
 		}
-		p.holdOnly(memoryWhileSlow + filesSeen*memoryPerFile + p.old.memory() + p.out.open.size())
+		p.holdOnly(memoryWhileSlow + max(filesSeen*memoryPerFile, p.changes.Size()) + p.old.memory() + p.out.open.size())
 	})
 	c, err := lines.next()
 	if timer.Stop() {

@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -412,5 +414,28 @@ func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 		finish := c.stalled(body(repoNumber(1), bulk("v", 300, 8000)...), 15)
 		defer finish()
 		c.must(full("c1"), bulk("v", 20, 8000)...)
+	})
+}
+
+func TestPushesWhosePathsPackBadlyGoOneAtATime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it packs 130 MB of paths")
+	}
+	var lines []api.PushLine
+	random := rand.NewChaCha8([32]byte{})
+	for range 2 * sparePathMemory / 3000 {
+		path := make([]byte, 3000)
+		_, _ = random.Read(path)
+		lines = append(lines, api.PushLine{Path: base64.URLEncoding.EncodeToString(path), Delete: true})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.must(full("c1"), inline("a", "1"))
+		finish := c.stalled(body(change("c1", "c2"), lines...), len(lines)-1)
+		time.Sleep(time.Second)
+		require.Equal(t, api.CodeRateLimited, c.push(change("c1", "other"), lines...))
+		c.must(repoNumber(1), bulk("v", 150, 8000)...)
+		require.Equal(t, "ok", finish())
+		c.must(change("c2", "c3"), lines...)
 	})
 }

@@ -56,6 +56,8 @@ type push struct {
 	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
 	memory    claim
 	smallWork *admit.Ticket
+	// hasLongPaths says that it holds the Ingester's longPaths.
+	hasLongPaths bool
 }
 
 func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
@@ -98,7 +100,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		return nil, err
 	}
 	p.out = p.in.newOutput(ctx, p.before)
-	defer p.endSmallWork()
+	defer p.release()
 	defer p.out.close()
 
 	commit, err := p.resolve(ctx, lines)
@@ -321,7 +323,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 	if len(p.references.missing) >= api.MaxBlobList {
 		return p.references.refusal()
 	}
-	return nil
+	return p.chargePaths(ctx)
 }
 
 // storing is false for a push that is read to its end only to give the right answer.

@@ -25,7 +25,7 @@ const (
 	pieceWork = pieceBytes * cost.AnswerByte
 	// pieceTimeout is the time for each piece once the answer has begun: the longest timeout, once for the queue and once for the shard.
 	pieceTimeout = 2 * api.MaxTimeoutMS * time.Millisecond
-	// longestPage ends a page that is read very slowly, well before its snapshot expires.
+	// longestPage ends a page that is read very slowly, so that it gives up its memory and its snapshot.
 	longestPage = 2 * time.Minute
 )
 
@@ -312,6 +312,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 
 // writePiece writes a piece of a file until the page's size reaches full, and marks in result what it leaves out.
 func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, result *api.Result, full int) (err error) {
+	defer p.discountSince(time.Now())
 	var at api.Location
 	for _, location := range file.Locations {
 		if p.size() >= full {
@@ -334,6 +335,15 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 		p.out.AddLine(&p.lines[i])
 	}
 	return nil
+}
+
+// discountSince leaves a time of writing out of the page's timeout, since a write waits for the client.
+func (p *page) discountSince(began time.Time) {
+	waited := time.Since(began)
+	p.deadline = p.deadline.Add(waited)
+	if !p.fetchBy.IsZero() {
+		p.fetchBy = p.fetchBy.Add(waited)
+	}
 }
 
 // fetchRest returns a file's next piece, or nil if its shard is missing or the time is up.

@@ -30,7 +30,7 @@ func TestLinksAndCommitsCountTowardsAPagesSize(t *testing.T) {
 		file.Locations = append(file.Locations, &wire.Location{Repo: id, Path: []byte("a")}, &wire.Location{Repo: id, Path: []byte("b")})
 	}
 	out := &emptyOutput{}
-	p := &page{delivery: delivery{out: out, commits: map[string]string{}}}
+	p := &page{driver: &driver{}, delivery: delivery{out: out, commits: map[string]string{}}}
 	require.NoError(t, p.writeResult(file, names))
 	require.True(t, out.last.MoreLocations)
 

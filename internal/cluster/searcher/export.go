@@ -39,8 +39,6 @@ const (
 	exportWait   = 10 * time.Second
 	// exportGrace is how long past the deadline the line that has begun may take.
 	exportGrace = 5 * time.Minute
-	// An export pins its snapshot after pinAfter, which spares a quick one the call. That is far less than any snapshot's life.
-	pinAfter = 200 * time.Millisecond
 )
 
 // errDeadline stops a run of shards at a place from which it can be resumed.
@@ -93,11 +91,8 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
-	// If the pin fails, the snapshot may expire, and the export then ends with that error.
-	// Only a lingering pin has a greatest age, so an export that chooses its snapshot holds no other kind.
-	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != "" || req.Snapshot != ""}
-	pinning := time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) })
-	defer pinning.Stop()
+	unpin := j.pinSnapshot(ctx, pinExportAfter, req.Cursor != "" || req.Snapshot != "")
+	defer unpin()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
 	if req.Cursor == "" {

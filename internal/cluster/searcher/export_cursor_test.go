@@ -19,8 +19,6 @@ import (
 // endless is a world whose every round takes a second, finds nothing, and gets a little further.
 type endless struct{ *world }
 
-func (endless) HoldPin(context.Context, *wire.PinRequest) error { return nil }
-
 func (endless) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
 	time.Sleep(time.Second)
 	scan := &wire.SearchResponse{Answered: req.Shards, Covered: append([]byte{1}, req.After...)}

@@ -69,7 +69,12 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	p.frontier = newFrontier(req.Limit, p.shards, cursor.After)
 	p.giveUp(p.gaps.missing)
-	if err := p.fill(); err != nil {
+	if err := p.gather(); err != nil {
+		return nil, err
+	}
+	unpin := p.pinSnapshot(ctx, pinPageAfter, req.Cursor != "" || req.Snapshot != "")
+	defer unpin()
+	if err := p.deliver(); err != nil {
 		return nil, err
 	}
 	resp, err := p.answer()
@@ -92,15 +97,12 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 	return admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
 }
 
-// fill gathers hits, and delivers them.
-func (p *page) fill() error {
+// gather finds the page's hits, or refuses its query.
+func (p *page) gather() error {
 	if len(p.shards) > fewShards && !looksSelective(p.query) {
 		if err := p.trySample(); err != nil {
 			return p.refuseIfHopeless(err)
 		}
 	}
-	if err := p.refuseIfHopeless(p.findHits()); err != nil {
-		return err
-	}
-	return p.deliver()
+	return p.refuseIfHopeless(p.findHits())
 }

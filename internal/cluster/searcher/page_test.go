@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -29,6 +30,8 @@ type world struct {
 	keys        [][]byte
 	down        map[uint32]bool
 	beforeFetch func()
+	// pins holds the pins that have yet to end, as keys.
+	pins sync.Map
 }
 
 func newWorld(shards uint32, files int) *world {
@@ -42,6 +45,12 @@ func newWorld(shards uint32, files int) *world {
 }
 
 func (w *world) shardOf(key []byte) uint32 { return blob.ID(key[2:]).Shard(w.shards) }
+
+func (w *world) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
+	w.pins.Store(pin, nil)
+	context.AfterFunc(ctx, func() { w.pins.Delete(pin) })
+	return nil
+}
 
 func (w *world) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "world", Shards: w.shards}, View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil

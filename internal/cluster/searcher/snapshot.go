@@ -1,14 +1,34 @@
 package searcher
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/wire"
 )
+
+// An answer pins its snapshot only once it has taken so long, which spares a quick one the call. Both are far less than any snapshot's life.
+const (
+	pinExportAfter = 200 * time.Millisecond
+	pinPageAfter   = 2 * time.Second
+)
+
+// pinSnapshot keeps the job's snapshot from expiring, from some time on. If the pin fails, the snapshot may expire all the same.
+// Only a lingering pin has a greatest age, so a request whose caller chose the snapshot holds no other kind.
+func (j *job) pinSnapshot(ctx context.Context, after time.Duration, chosen bool) (unpin func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: chosen}
+	pinning := time.AfterFunc(after, func() { _ = j.Catalog.HoldPin(ctx, pin) })
+	return func() {
+		pinning.Stop()
+		cancel()
+	}
+}
 
 // FormatSnapshot names a point of the log for callers. It has the entry's hash, since a log that is rolled back gives its epochs anew.
 func FormatSnapshot(at wire.Point) string {

@@ -1,0 +1,13 @@
+# A page outlived its snapshot
+
+**Found by** a tester of the core.
+
+**How it showed.** A page of 25 MB was read at 200 kB/s while its snapshot expired. It ended with 9 of 40 files, and called all four shards missing.
+
+**Cause.** Only exports pinned their snapshots. A page may be read for 2 minutes, and a later page's snapshot may have only one left.
+
+**Fix.** A page whose delivery has taken 2 s pins its snapshot, with the code that exports use.
+
+**Tests.** `TestAPageKeepsItsSnapshotWhileItIsReadSlowly`.
+
+**Cost.** A timer for each page, and calls to the leader for a slow one.
