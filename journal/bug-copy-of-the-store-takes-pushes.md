@@ -18,15 +18,9 @@ The log names the archive's newest object. A follower that lacks it lets the oth
 | Have every new leader list the archive before it takes a push | Tried. By default that is twice 7,200 names in pages of 100, so seconds at each change of leader |
 | Take the push if the leader's store doesn't answer | Failing to see proves nothing. Instead [such a leader gives way](bug-leader-that-cannot-checkpoint-stays.md) |
 
-**Still open.** If no other catalog can lead, one whose copy is younger than `--snapshot-age` does. To it, that copy looks just like the cluster's own store after the loss of its newest objects, and a catalog must go on with that.
+That left a catalog which is itself on the copy, and leads. [A later fix](bug-leader-on-a-copy-of-the-store.md) ended that.
 
-A tester of the store found a second way in: the running leader's own mount is swapped for a fresh copy. Pushes are acknowledged into the copy, and once the mount is mended the catalogs refuse the old store.
-The followers see that they lack the newest object of the archive, but each takes itself to be on the copy, and what they see is the same either way. No fix was tried.
-`TestALeaderWhoseStoreIsSwappedForACopyGivesWay` is marked as a known bug.
-
-**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, `TestAShardProcessOnACopyOfTheStoreGivesNothingUp`, and those of `catalog/stored_test.go`. One case of `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone` is marked as a known bug.
+**Tests.** `TestNoPushIsAcknowledgedIntoACopyOfTheStore`, `TestAShardProcessOnACopyOfTheStoreGivesNothingUp`, and those of `catalog/stored_test.go`.
 
 **Cost.** A push waits for one `HEAD` of each of its objects, side by side, where it waited for one read of the marker. The leader makes them: one for each object, however many pushes share it.
-If only the leader loses its way to the store, pushes wait about 6 seconds for another, where they didn't wait. One entry a second names an object of the archive, and each follower looks for it.
-
-A tester of this fix also swapped the running leader's own mount for a fresh copy. Pushes through that host then went to the copy alone, and the catalogs later refused the real store. That is the same open case, since the leader's store is taken for the cluster's. No fix was tried for it, and the marked test has only the case of a catalog that starts on a copy.
+If only the leader loses its way to the store, pushes wait about 6 seconds for another, where they didn't wait. One entry a second names an object of the archive.

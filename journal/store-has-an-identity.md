@@ -20,4 +20,4 @@ After a clean stop no command is taken until the new marker is logged. After a c
 At first the loss of both copies needed the operator too. But the campaign of damage may remove any two objects, and the rest of that store is plainly the cluster's.
 So an archive that runs from the older checkpoint to past the marker counts as well. An emptied store never grows one, since no checkpoint is committed without the marker.
 
-**What a marker can't show.** [A copy that is made within one term](bug-copy-of-the-store-takes-pushes.md) has the marker until the next, so the leader also looks for each object itself.
+**What a marker can't show.** [A copy that is made within one term](bug-copy-of-the-store-takes-pushes.md) has the marker until the next, so the leader also looks for each object itself. It knows that [its own store is no copy](bug-leader-on-a-copy-of-the-store.md) by the time that the store gives for the marker.

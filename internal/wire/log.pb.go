@@ -285,7 +285,9 @@ type StoreMarker struct {
 	Id     uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Copies []string `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
 	// The log's newest epoch when they were stored.
-	Begun         uint64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun uint64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	// For each of them, the store's own record of when it was stored, which a copy of the store doesn't keep.
+	Stamps        []int64 `protobuf:"fixed64,4,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *StoreMarker) GetBegun() uint64 {
 		return x.Begun
 	}
 	return 0
+}
+
+func (x *StoreMarker) GetStamps() []int64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
 }
 
 // Generation continues a history after a recovery, at an epoch that the lost entries can't have reached.
@@ -5137,11 +5146,12 @@ const file_log_proto_rawDesc = "" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
-	"\f_floor_limit\"K\n" +
+	"\f_floor_limit\"c\n" +
 	"\vStoreMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06copies\x18\x02 \x03(\tR\x06copies\x12\x14\n" +
-	"\x05begun\x18\x03 \x01(\x04R\x05begun\"\x84\x01\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x16\n" +
+	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\"\x84\x01\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +

@@ -101,7 +101,7 @@ func (r *replica) watchLeader() {
 	for wait.Sleep(r.ctx, probeTime/2) {
 		meta := r.state.Meta()
 		ctx, cancel := context.WithTimeout(r.ctx, probeTime)
-		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil
+		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
 		cancel()
 		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
 	}

@@ -173,6 +173,13 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	if err != nil {
 		return err
 	}
+	err = r.checkNotSwapped(ctx, a.marked.Load().StoreMarker)
+	if errors.Is(err, archive.ErrOtherStore) {
+		a.term = 0 // Nothing more goes to this store until it has been judged again.
+	}
+	if err != nil {
+		return err
+	}
 	a.unlogged.Store(&name)
 	a.noteStored(tail, fresh)
 	return nil
@@ -206,7 +213,7 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 		return nil
 	}
 	// Pushes then needn't wait for the listings, which may take seconds.
-	if r.hasNewestArchived(ctx) {
+	if meta := r.state.Meta(); meta.Archived != "" && r.checkCurrent(ctx, meta) == nil {
 		a.current.Store(term)
 		r.applied.Fire()
 	}
@@ -214,15 +221,10 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	if err != nil && !onlyStopsDeletes(err) {
 		return err
 	}
-	if a.current.Load() != term {
-		if err := r.checkNotLeftBehind(ctx, own, term); err != nil {
-			return err
-		}
-		a.current.Store(term)
-	}
-	if err := r.markStore(ctx, term); err != nil {
+	if err := r.markStore(ctx, term, func() error { return r.checkNotLeftBehind(ctx, own, term) }); err != nil {
 		return err
 	}
+	a.current.Store(term)
 	a.term, a.next, a.once, a.anchorID = term, own.Newest().After+1, nil, ""
 	return nil
 }

@@ -151,9 +151,8 @@ type replica struct {
 	// storeChecked is set once the store is known not to be ahead of the log.
 	storeChecked atomic.Bool
 	late         lateObjects
-	finds        singleflight.Group
+	questions    singleflight.Group
 	ailment      ailment
-	mayBeOnCopy  atomic.Bool
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -189,7 +188,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.watchArchive, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

@@ -244,6 +244,13 @@ func (s memberStore) Get(ctx context.Context, name string, offset, length int64)
 	return s.mounted().Get(ctx, name, offset, length)
 }
 
+func (s memberStore) Stamp(ctx context.Context, name string) (int64, error) {
+	if s.m.cutFromStore.Load() {
+		return 0, syscall.EIO
+	}
+	return s.mounted().Stamp(ctx, name)
+}
+
 // link is the log as one member reaches it.
 type link struct {
 	log.Log

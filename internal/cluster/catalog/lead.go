@@ -24,6 +24,8 @@ const (
 	// electionAfter is how long the log must be still before another replica
 	// appends. It outlasts an election in etcd. Searches need no leader.
 	electionAfter = 1500 * time.Millisecond
+	// unfitElectionAfter is the same for a replica that fails checkFitToLead. It does stand, since revocations need a leader and no store.
+	unfitElectionAfter = 2 * electionAfter
 	// takeoverDelay is the same for a replica that has the leader's address. A forerunner that still ran would have written by then.
 	takeoverDelay = 2 * heartbeat
 	// tick is how often the leader looks for decisions that only time has made due.
@@ -81,13 +83,14 @@ func (r *replica) campaign() {
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = takeoverDelay // It has this address, so it is almost surely dead.
 	}
-	if now := time.Now(); meta.Deaf && r.sought.lasts(now) || meta.Ailing && r.ailment.canRelieve(now) {
-		due = 0
-	}
-	if r.mayBeOnCopy.Load() {
-		due = 2 * electionAfter
-	}
-	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
+	now := time.Now()
+	switch {
+	case meta.Epoch == 0:
+		if !r.founding {
+			return
+		}
+	case meta.Deaf && r.sought.lasts(now), meta.Ailing && r.ailment.canRelieve(now):
+	case still < due, r.yields(still):
 		return
 	}
 	batch, after := &wire.Batch{Closed: meta.Closed}, state.PositionOf(meta)
@@ -95,6 +98,16 @@ func (r *replica) campaign() {
 		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
 	}
 	r.append(after, batch, nil)
+}
+
+// yields reports whether this replica leaves an election to the others for now. The log has been still for so long.
+func (r *replica) yields(still time.Duration) bool {
+	if still >= unfitElectionAfter {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, unfitElectionAfter-still)
+	defer cancel()
+	return r.checkFitToLead(ctx) != nil
 }
 
 // written says what write did.

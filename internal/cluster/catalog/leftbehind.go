@@ -5,40 +5,54 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
 )
 
-// A copy of the store that was made under the last leader has the marker, but its archive ends early. A catalog
-// must not make such a copy the cluster's store. One that lacks the archive's newest object lets the others take
-// the lead first. That object may only be lost, so it takes the absence of minutes of the archive to stop a catalog.
+// A copy of the store that was made under the last leader has the marker, and may lack acknowledged pushes. So a
+// copy becomes the cluster's store only at the start of a term, if no catalog on the original has taken the lead,
+// and if it has the archive's newest object and all that the log has named since. That is how a store is moved.
+// The original may have lost those same objects, so only the absence of minutes of its archive stops a catalog.
 
 var errLeftBehind = fmt.Errorf("%w (this one has an earlier state of the cluster's store)", archive.ErrOtherStore)
 
-// watchArchive notes whether a follower's store has the marker, and yet lacks the object that the log last named.
-func (r *replica) watchArchive() {
-	for running := true; running; running = wait.Sleep(r.ctx, archiveEvery) {
+// checkFitToLead returns an error if another catalog may be better placed: this one's store is a copy,
+// or lacks the archive's newest object, or doesn't answer. One without the marker is for checkMarker to judge.
+func (r *replica) checkFitToLead(ctx context.Context) error {
+	return r.askStore(ctx, "fit to lead", func() error {
 		meta := r.state.Meta()
-		lacks := meta.Leader != r.name && meta.Archived != "" && errors.Is(archive.Find(r.ctx, r.Store, meta.Archived), objstore.ErrNotFound)
-		r.mayBeOnCopy.Store(lacks && archive.CheckMarker(r.ctx, r.Store, meta.StoreMarker) == nil)
+		if meta.StoreMarker == nil {
+			return nil
+		}
+		err := r.checkCurrent(r.ctx, meta)
+		if errors.Is(err, archive.ErrOtherStore) {
+			return nil
+		}
+		return err
+	})
+}
+
+// checkCurrent returns nil if the store is the original, and has the object of the archive that the log last named.
+func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
+	if err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker); err != nil || meta.Archived == "" {
+		return err
 	}
+	return archive.Find(ctx, r.Store, meta.Archived)
 }
 
-func (r *replica) hasNewestArchived(ctx context.Context) bool {
-	newest := r.state.Meta().Archived
-	return newest != "" && archive.Find(ctx, r.Store, newest) == nil
-}
-
-// checkNotLeftBehind stops a leader whose archive ends before the snapshot horizon, which waits for the archive,
-// unless the operator has adopted its store. own was listed in this term.
+// checkNotLeftBehind stops a leader whose store is an earlier state of the cluster's, unless the operator has adopted it.
+// own was listed in this term.
 func (r *replica) checkNotLeftBehind(ctx context.Context, own archive.Listing, term uint64) error {
-	meta := r.state.Meta()
-	if meta.StoreMarker == nil || meta.LastPush == 0 || own.Newest().Last >= meta.SnapshotHorizon {
-		return nil
+	behind, err := r.isLeftBehind(ctx, own)
+	if err != nil || !behind {
+		return err
 	}
+	meta := r.state.Meta()
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, nil)
-	if err != nil || found.Adopted {
+	if err != nil || len(found.Adoptions) > 0 {
 		return err
 	}
 	if r.termStart.Load() != term {
@@ -46,4 +60,64 @@ func (r *replica) checkNotLeftBehind(ctx context.Context, own archive.Listing, t
 	}
 	r.fail(errLeftBehind)
 	return errLeftBehind
+}
+
+func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, error) {
+	meta := r.state.Meta()
+	if meta.StoreMarker == nil || meta.LastPush == 0 {
+		return false, nil
+	}
+	err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker)
+	if err == nil || errors.Is(err, archive.ErrOtherStore) {
+		// The snapshot horizon waits for the archive.
+		return own.Newest().Last < meta.SnapshotHorizon, nil
+	}
+	if !errors.Is(err, archive.ErrCopy) {
+		return false, err
+	}
+	newest, err := r.newestObjects(ctx, meta)
+	if err != nil {
+		return false, err
+	}
+	err = r.findAll(ctx, newest)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// newestObjects returns the archive's newest object, and those that the entries from its start on have named.
+func (r *replica) newestObjects(ctx context.Context, meta *wire.Meta) (objects []string, _ error) {
+	after := meta.StoreMarker.Begun
+	if newest, ok := archive.Parse(meta.Archived); ok {
+		objects, after = []string{newest.Name}, newest.After
+	}
+	for after < meta.Epoch {
+		entries, err := r.entriesBetween(ctx, after+1, meta.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			named, err := r.heldObjectsOf(entry)
+			if err != nil {
+				return nil, err
+			}
+			objects, after = append(objects, named...), entry.Epoch
+		}
+	}
+	return objects, nil
+}
+
+func (r *replica) heldObjectsOf(entry log.Entry) (objects []string, _ error) {
+	batch := &wire.Batch{}
+	if err := batch.UnmarshalVT(entry.Payload); err != nil {
+		return nil, err
+	}
+	err := r.read(func(v *state.View) error {
+		for _, cmd := range batch.Commands {
+			objects = append(objects, v.HeldObjectsOf(cmd)...)
+		}
+		return nil
+	})
+	return objects, err
 }

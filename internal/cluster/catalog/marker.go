@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +14,7 @@ import (
 )
 
 // A leader that has found the log's marker in its store puts a new one there, and logs that. So
-// a copy of the store has the marker only until the catalogs have been restarted. Until then, see checkStored.
+// a copy of the store has the marker only until the catalogs have been restarted. Until then, its stamps tell it apart.
 
 // markerEvery is how soon a lost copy of the marker is replaced. Each look lists the whole archive.
 const markerEvery = time.Minute
@@ -34,7 +36,17 @@ func (r *replica) ownMarker() *wire.StoreMarker {
 
 // proveStore returns nil if the store still has the marker that this leader put there.
 func (r *replica) proveStore(ctx context.Context) error {
-	return archive.CheckMarker(ctx, r.Store, r.ownMarker())
+	return r.checkNotSwapped(ctx, r.ownMarker())
+}
+
+// checkNotSwapped is for a marker that was stored in this leader's store. If a copy has taken
+// the place of that, the replica starts again, which ends its term.
+func (r *replica) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
+	err := archive.CheckOriginal(ctx, r.Store, marker)
+	if errors.Is(err, archive.ErrCopy) {
+		r.fail(err)
+	}
+	return err
 }
 
 // markerToLog returns the leader's marker if the log has yet to name it.
@@ -45,11 +57,15 @@ func (r *replica) markerToLog(v *state.View) *wire.StoreMarker {
 	return nil
 }
 
-// markStore is for a leader whose store has passed checkMarker in this term.
-func (r *replica) markStore(ctx context.Context, term uint64) error {
+// markStore is for a leader whose store has passed checkMarker in this term. The new marker
+// counts only if check passes after it was stored, since the store may be swapped at any moment.
+func (r *replica) markStore(ctx context.Context, term uint64, check func() error) error {
 	meta := r.state.Meta()
 	marker, err := archive.WriteMarker(ctx, r.Store, meta.Cluster.Id, meta.Epoch)
 	if err != nil {
+		return err
+	}
+	if err := check(); err != nil {
 		return err
 	}
 	r.archiver.marked.Store(&termMarker{marker, term})
@@ -71,7 +87,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 		return found, fmt.Errorf("%w (this one is a backup)", archive.ErrOtherStore)
 	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
-	if err != nil || len(found.Current) > 0 || found.Adopted {
+	if err != nil || len(found.Current) > 0 || len(found.Adoptions) > 0 {
 		return found, err
 	}
 	var isOwn bool
@@ -91,18 +107,25 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 	return found, err
 }
 
-// lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it goes on
-// past the marker, and reaches back to the catalog's checkpoints. No checkpoint is committed while the marker is missing.
+// lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it runs
+// without a gap from the catalog's checkpoints to past the marker. No checkpoint is committed while the marker is missing.
 func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.Checkpoint) bool {
 	var older uint64
 	if len(kept) > 1 {
 		older = kept[1].Epoch
 	}
-	reachesBack := func(o archive.Object) bool { return o.Kind != archive.Backup && o.After <= older }
-	return own.Newest().Last > marker.Begun && slices.ContainsFunc(own, reachesBack)
+	entries := own.Where(func(o archive.Object) bool { return o.Kind != archive.Backup })
+	slices.SortFunc(entries, func(a, b archive.Object) int { return cmp.Compare(a.After, b.After) })
+	var reached uint64
+	for _, o := range entries {
+		if o.After <= max(older, reached) {
+			reached = max(reached, o.Last)
+		}
+	}
+	return reached > marker.Begun
 }
 
-// keepMarker replaces a marker that has lost a copy, and deletes those that no process can still be looking for.
+// keepMarker replaces a marker that has lost one copy, and deletes those that no process can still be looking for.
 func (r *replica) keepMarker() {
 	r.every(min(markerEvery, r.CheckpointEvery), "archive", func(ctx context.Context) error {
 		term, own, meta := r.termStart.Load(), r.ownMarker(), r.state.Meta()
@@ -114,15 +137,20 @@ func (r *replica) keepMarker() {
 			return err
 		}
 		found, err := r.checkMarker(ctx, listing)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case !archive.HasEveryCopy(ctx, r.Store, own):
-			return r.markStore(ctx, term)
-		case len(found.Others) == 0 || own.Begun >= meta.ObjectHorizon:
-			return nil
 		}
-		_, err = r.deleteAll(ctx, found.Outdated(meta.ObjectHorizon))
+		if !archive.HasEveryCopy(ctx, r.Store, own) {
+			return r.markStore(ctx, term, func() error { return r.proveStore(ctx) })
+		}
+		// A note of adoption goes at once, or every copy that is made from now on would count as adopted too.
+		needless := found.Adoptions
+		if own.Begun < meta.ObjectHorizon {
+			needless = append(needless, found.Outdated(meta.ObjectHorizon)...)
+		}
+		if len(needless) > 0 {
+			_, err = r.deleteAll(ctx, needless)
+		}
 		return err
 	})
 }

@@ -259,3 +259,19 @@ func TestACatalogNeverTakesItsBackupForItsStore(t *testing.T) {
 		c.push("o/a", "2")
 	})
 }
+
+func TestACopyOfAnAdoptedStoreIsNotAdoptedWithIt(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		require.NoError(t, archive.Adopt(t.Context(), c.store))
+		require.NoError(t, c.restart())
+		time.Sleep(checkpointEvery + maxArchiveWait)
+		copied := c.copyOfStore()
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+
+		c.store = copied
+		require.NoError(t, c.restart())
+		time.Sleep(unfitElectionAfter)
+		require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
+	})
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // A fresh copy of the store has the marker, so a marker can't show that an upload reached the cluster's store.
-// That store is the leader's. So the leader looks there for each object before the log names it.
+// So the leader looks for each object in its own store before the log names it, and then makes sure that this is still no copy.
 
 // findsAtOnce lets the largest push or checkpoint pass in a second or two.
 const findsAtOnce = 32
@@ -52,12 +53,9 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 	if !r.leads() {
 		return errNotLeader
 	}
-	finds, ctx := errgroup.WithContext(ctx)
-	finds.SetLimit(findsAtOnce)
-	for _, object := range objects {
-		finds.Go(func() error { return r.findShared(ctx, object) })
-	}
-	err := finds.Wait()
+	lookup := r.findAll(ctx, objects)
+	// A leader on the wrong store blames no uploader. The command waits for the next leader.
+	err := cmp.Or(r.checkNotSwapped(ctx, cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker)), lookup)
 	switch {
 	case err == nil:
 		return nil
@@ -67,11 +65,23 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 	return rpc.Unavailable("the catalogs' leader can't read the object store: %v", err)
 }
 
-// findShared makes one request for the pushes that share an object, and arrive together.
-func (r *replica) findShared(ctx context.Context, object string) error {
+// findAll makes one request for the pushes that share an object, and arrive together.
+func (r *replica) findAll(ctx context.Context, objects []string) error {
+	finds, ctx := errgroup.WithContext(ctx)
+	finds.SetLimit(findsAtOnce)
+	for _, object := range objects {
+		finds.Go(func() error {
+			return r.askStore(ctx, object, func() error { return archive.Find(r.ctx, r.Store, object) })
+		})
+	}
+	return finds.Wait()
+}
+
+// askStore runs ask, or joins the same question if that is under way. It returns when ctx ends, even if a mount hangs.
+func (r *replica) askStore(ctx context.Context, question string, ask func() error) error {
 	select {
-	case found := <-r.finds.DoChan(object, func() (any, error) { return nil, archive.Find(r.ctx, r.Store, object) }):
-		return found.Err
+	case answer := <-r.questions.DoChan(question, func() (any, error) { return nil, ask() }):
+		return answer.Err
 	case <-ctx.Done():
 		return ctx.Err()
 	}

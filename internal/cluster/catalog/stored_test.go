@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -114,14 +113,10 @@ func TestACatalogOnACopyOfTheStoreDoesNotLeadAlone(t *testing.T) {
 		})
 	}
 	t.Run("older than the snapshots", func(t *testing.T) { refuses(t, 3*snapshotAge) })
-	t.Run("just made", func(t *testing.T) {
-		knownbug.Expect(t, "a catalog on a copy of the store that is younger than --snapshot-age leads if no other can")
-		refuses(t, 0)
-	})
+	t.Run("just made", func(t *testing.T) { refuses(t, 0) })
 }
 
 func TestALeaderWhoseStoreIsSwappedForACopyGivesWay(t *testing.T) {
-	knownbug.Expect(t, "if the store is swapped for a fresh copy under the running leader, the copy becomes the cluster's store")
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()
 		leads, _ := c.roles()
@@ -130,6 +125,130 @@ func TestALeaderWhoseStoreIsSwappedForACopyGivesWay(t *testing.T) {
 		time.Sleep(3 * electionAfter)
 		assert.Error(t, c.pushInto(copied, "o/astray"))
 		assert.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
+// Its own machine's gateway is swapped with it, and has just proved its store.
+func TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore(t *testing.T) {
+	for name, other := range map[string]func(c *cluster, old *memstore.Store) *memstore.Store{
+		"a fresh copy":              func(c *cluster, _ *memstore.Store) *memstore.Store { return c.copyOfStore() },
+		"a copy of an earlier term": func(_ *cluster, old *memstore.Store) *memstore.Store { return old },
+		"an empty store":            func(*cluster, *memstore.Store) *memstore.Store { return memstore.New() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, func(t *testing.T, c *cluster) {
+				c.report()
+				time.Sleep(2 * archiveEvery)
+				old := c.copyOfStore()
+				first, _ := c.roles()
+				require.NoError(t, first.stop())
+				first.start()
+				require.NoError(t, c.pushInto(c.store, "o/first"))
+				time.Sleep(2 * archiveEvery)
+
+				marker, err := c.marker(t.Context())
+				require.NoError(t, err)
+				leads, _ := c.roles()
+				wrong := other(c, old)
+				leads.remounted.Store(wrong)
+				astray := acceptOf("o/astray", c.upload(wrong, "bundle"))
+				astray.Store = &marker.Id
+				_, err = c.Submit(t.Context(), astray)
+				require.Error(t, err)
+				time.Sleep(3 * checkpointEvery)
+				require.NoError(t, c.pushInto(c.store, "o/next"))
+			})
+		})
+	}
+}
+
+func TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing(t *testing.T) {
+	swap := func(c *cluster, copied *memstore.Store) error {
+		c.members[0].remounted.Store(copied)
+		return c.pushInto(copied, "o/next")
+	}
+	t.Run("whole", func(t *testing.T) {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			c.report()
+			require.NoError(t, c.pushInto(c.store, "o/a"))
+			require.NoError(t, swap(c, c.copyOfStore()))
+			require.Error(t, c.pushInto(c.store, "o/astray"))
+		})
+	})
+	t.Run("without a push", func(t *testing.T) {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			c.report()
+			copied := c.copyOfStore()
+			require.NoError(t, c.pushInto(c.store, "o/a"))
+			require.Error(t, swap(c, copied))
+
+			c.members[0].remounted.Store(nil)
+			require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
+			require.NoError(t, c.pushInto(c.store, "o/next"))
+		})
+	})
+}
+
+func TestAnOldCopyUnderALoneLeaderDoesNotPassForAStoreThatLostItsMarker(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		time.Sleep(2 * archiveEvery)
+		old := c.copyOfStore()
+		require.NoError(t, c.restart())
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		time.Sleep(2 * archiveEvery)
+
+		c.members[0].remounted.Store(old)
+		time.Sleep(4 * checkpointEvery)
+		require.Error(t, c.pushInto(old, "o/astray"))
+		c.members[0].remounted.Store(nil)
+		require.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
+func TestAStoreIsMoved(t *testing.T) {
+	for name, crashes := range map[string]bool{"after a clean stop": false, "after a crash": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				require.NoError(t, c.pushInto(c.store, "o/a"))
+				only := c.members[0]
+				only.pause(crashes)
+				require.NoError(t, only.stop())
+				only.pause(false)
+				c.store = c.copyOfStore()
+				only.start()
+				require.NoError(t, c.pushInto(c.store, "o/b"))
+			})
+		})
+	}
+}
+
+func TestACatalogThatIsCutOffFromTheStoreLeavesTheLeadToAnother(t *testing.T) {
+	for range 10 { // Which of two followers stands first is random.
+		run(t, 3, func(t *testing.T, c *cluster) {
+			c.report()
+			leads, follows := c.roles()
+			follows.cutFromStore.Store(true)
+			leads.pause(true)
+			defer leads.pause(false)
+			time.Sleep(unfitElectionAfter + time.Second)
+			successor, _ := c.roles()
+			require.NotContains(t, []string{leads.address, follows.address}, successor.address)
+		})
+	}
+}
+
+func TestALeaderIsElectedWhileTheStoreIsDownForAll(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		for _, m := range c.members {
+			m.cutFromStore.Store(true)
+		}
+		leads.pause(true)
+		defer leads.pause(false)
+		c.set(&wire.SetRepo{Name: "o/a"})
 	})
 }
 

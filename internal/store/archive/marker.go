@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 // A store that lacks an object may only be the wrong store: an old one, or one whose name is mistyped.
 // So the log names a marker, which no other store has. Each leader and each recovery stores a new one,
 // and no backup copies it. Its names say all, so its bytes are never checked. List leaves it out.
+// A copy of the store has the marker too, but with other stamps than those that the log records.
 
 const (
 	// markerCopies lets a store lose any one object.
@@ -24,6 +26,9 @@ const (
 // ErrOtherStore means that a store works, and lacks the marker that the log names.
 var ErrOtherStore = errors.New("this object store isn't the cluster's, or has lost its objects: it lacks the marker that the log names. " +
 	"Give every process the same --store. If the cluster's store is lost, see `spur adopt-store` and `spur recover`")
+
+// ErrCopy means that a store has the marker, and isn't where that was stored.
+var ErrCopy = errors.New("this object store is a copy of the cluster's")
 
 var errNoMarker = errors.New("no catalog has marked the cluster's store yet")
 
@@ -37,7 +42,11 @@ func WriteMarker(ctx context.Context, store objstore.Store, cluster string, begu
 		if err != nil {
 			return nil, err
 		}
-		marker.Copies = append(marker.Copies, name)
+		stamp, err := store.Stamp(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		marker.Copies, marker.Stamps = append(marker.Copies, name), append(marker.Stamps, stamp)
 	}
 	return marker, nil
 }
@@ -62,17 +71,40 @@ func CheckMarker(ctx context.Context, store objstore.Store, marker *wire.StoreMa
 	return failure
 }
 
+// CheckOriginal is CheckMarker, but it returns ErrCopy for a copy of the store in which the marker was stored.
+func CheckOriginal(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) error {
+	if marker == nil {
+		return errNoMarker
+	}
+	var failure error
+	verdict := ErrOtherStore
+	for _, name := range marker.Copies {
+		stamp, err := store.Stamp(ctx, name)
+		switch {
+		case errors.Is(err, objstore.ErrNotFound):
+		case err != nil:
+			failure = err
+		case slices.Contains(marker.Stamps, stamp):
+			return nil
+		default:
+			verdict = ErrCopy
+		}
+	}
+	return cmp.Or(failure, verdict)
+}
+
 // Find returns nil if a store has an object, and objstore.ErrNotFound if it says that it hasn't. It reads none of its bytes.
 func Find(ctx context.Context, store objstore.Store, name string) error {
 	_, err := store.Get(ctx, name, 0, 0)
 	return err
 }
 
-// HasEveryCopy reports whether a store gives each copy of a marker.
+// HasEveryCopy reports whether a store gives each copy of a marker as it was stored.
 func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) bool {
 	return !slices.ContainsFunc(marker.Copies, func(name string) bool {
-		_, err := store.Get(ctx, name, 0, -1)
-		return err != nil
+		_, unread := store.Get(ctx, name, 0, -1)
+		stamp, err := store.Stamp(ctx, name)
+		return unread != nil || err != nil || !slices.Contains(marker.Stamps, stamp)
 	})
 }
 
@@ -100,9 +132,10 @@ func Adopt(ctx context.Context, store objstore.Store) error {
 type Markers struct {
 	// Current holds the copies of the marker that was asked for.
 	Current []string
-	// Others holds those of all other markers, and the notes that Adopt has left.
-	Others  []string
-	Adopted bool
+	// Others holds those of all other markers.
+	Others []string
+	// Adoptions holds the notes that Adopt has left.
+	Adoptions []string
 }
 
 // Outdated returns the others that were stored before an epoch. A later one may be a new leader's.
@@ -121,8 +154,7 @@ func ListMarkers(ctx context.Context, store objstore.Store, cluster string, curr
 		case slices.Contains(current.GetCopies(), name):
 			found.Current = append(found.Current, name)
 		case label == adoptionLabel:
-			found.Adopted = true
-			found.Others = append(found.Others, name)
+			found.Adoptions = append(found.Adoptions, name)
 		case label == markerLabel(cluster):
 			found.Others = append(found.Others, name)
 		}

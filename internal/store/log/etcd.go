@@ -55,6 +55,7 @@ func (l *Etcd) Head(ctx context.Context) (Position, error) {
 }
 
 // Anchor returns the newest anchor. Its reader gets the entries up to its checkpoint, so they are witnessed first.
+// That takes a head that is read after the anchor: one that the caller has read before may be older than the checkpoint.
 func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
 	anchor, err := l.agreedAnchor(ctx)
 	if err != nil {

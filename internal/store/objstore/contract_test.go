@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,7 @@ func TestContract(t *testing.T) {
 	}
 	rules := map[string]func(*testing.T, objstore.Store, string){
 		"ranges": testRanges, "absent": testAbsent, "large": testLarge, "list": testList, "refusals": testRefusals,
-		"archive": testArchive,
+		"archive": testArchive, "stamps": testStamps,
 	}
 	for name, open := range stores {
 		for rule, test := range rules {
@@ -100,6 +101,24 @@ func testAbsent(t *testing.T, store objstore.Store, cluster string) {
 		_, err := store.Get(t.Context(), name, 0, length)
 		require.ErrorIs(t, err, objstore.ErrNotFound)
 	}
+}
+
+func testStamps(t *testing.T, store objstore.Store, cluster string) {
+	stampOf := func(name string) int64 {
+		stamp, err := store.Stamp(t.Context(), name)
+		require.NoError(t, err)
+		return stamp
+	}
+	name := put(t, store, cluster, []byte("x"))
+	first := stampOf(name)
+	time.Sleep(1100 * time.Millisecond) // S3 counts seconds.
+	require.Equal(t, first, stampOf(name))
+
+	require.NoError(t, store.Delete(t.Context(), name))
+	_, err := store.Stamp(t.Context(), name)
+	require.ErrorIs(t, err, objstore.ErrNotFound)
+	require.NoError(t, store.PutAs(t.Context(), name, []byte("x")))
+	require.NotEqual(t, first, stampOf(name))
 }
 
 func testLarge(t *testing.T, store objstore.Store, cluster string) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/internal/store/durable"
 )
@@ -171,14 +172,32 @@ func (s *dirStore) mkdir(path string) error {
 	return s.giveToOwner(func(uid, gid int) error { return os.Lchown(path, uid, gid) })
 }
 
-func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+func (s *dirStore) open(ctx context.Context, name string) (*os.File, error) {
 	if err := errors.Join(ctx.Err(), checkName(name)); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(s.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(s.checkPresent(), fmt.Errorf("%s: %w", name, ErrNotFound))
-	} else if err != nil {
+	}
+	return file, err
+}
+
+// Stamp is the file's ctime. It opens the file, since NFS answers a mere stat from its cache.
+func (s *dirStore) Stamp(ctx context.Context, name string) (int64, error) {
+	file, err := s.open(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	var stat unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &stat)
+	return stat.Ctim.Nano(), err
+}
+
+func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	file, err := s.open(ctx, name)
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()

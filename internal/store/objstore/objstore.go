@@ -35,6 +35,9 @@ type Store interface {
 	Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (name string, err error)
 	// Get returns exactly length bytes from offset, or with length -1 all from offset on.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// Stamp returns the store's own record of when an object was put there. Every process is given
+	// the same one. No tool that copies files or objects can keep it, though a snapshot of the disk does.
+	Stamp(ctx context.Context, name string) (int64, error)
 	// Delete succeeds for an absent object too. An object whose name Put returned can't
 	// be read afterwards. A copy that a cancelled attempt left may be on too few of
 	// Garage's hosts for Delete to find, so the collector must list the store again later.

@@ -273,6 +273,21 @@ func (s *s3Store) checkEmptyRange(a *attempt, name string, offset, length int64)
 	return err
 }
 
+// Stamp is the object's Last-Modified.
+func (s *s3Store) Stamp(ctx context.Context, name string) (int64, error) {
+	if err := checkName(name); err != nil {
+		return 0, err
+	}
+	stamp, err := try(ctx, s.hosts, usualHedgeDelay, func(a *attempt) (int64, error) {
+		info, err := s.stat(a, name)
+		if isAbsent(err) {
+			return 0, s.confirmAbsent(a, name)
+		}
+		return info.LastModified.UnixNano(), err
+	})
+	return stamp, describe("get", name, err)
+}
+
 func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err

@@ -31,18 +31,27 @@ func (v *View) held(object string) bool {
 	return false
 }
 
-// NewObjects returns the objects that a push or a checkpoint names, and that nothing holds yet. It leaves out those for which the fold will refuse it.
-func (v *View) NewObjects(cmd *wire.Command) (objects []string) {
+// NewObjects returns the objects that a command names, and that nothing holds yet. It leaves out those for which the fold will refuse it.
+func (v *View) NewObjects(cmd *wire.Command) []string {
+	return slices.DeleteFunc(objectsOf(cmd), func(object string) bool { return v.held(object) || v.Collectable(object) })
+}
+
+// HeldObjectsOf returns the objects that a command named, and that are held.
+func (v *View) HeldObjectsOf(cmd *wire.Command) []string {
+	return slices.DeleteFunc(objectsOf(cmd), func(object string) bool { return !v.held(object) })
+}
+
+func objectsOf(cmd *wire.Command) (objects []string) {
 	for _, ref := range cmd.GetAccept().GetBundles() {
 		objects = append(objects, ref.Object)
 	}
-	for _, run := range cmd.GetAccept().GetCommit().GetTree() {
+	for _, run := range slices.Concat(cmd.GetAccept().GetCommit().GetTree(), cmd.GetMoveTree().GetTree()) {
 		objects = append(objects, run.Object)
 	}
 	for _, file := range cmd.GetCommitCheckpoint().GetCheckpoint().GetFiles() {
 		objects = append(objects, file.Parts...)
 	}
-	return slices.DeleteFunc(objects, func(object string) bool { return v.held(object) || v.Collectable(object) })
+	return objects
 }
 
 func errStale(what string) *api.Error {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -15,11 +16,19 @@ import (
 // Store implements objstore.Store.
 type Store struct {
 	mu      sync.Mutex
-	objects map[string][]byte
+	objects map[string]object
 }
 
+type object struct {
+	data  []byte
+	stamp int64
+}
+
+// planted counts the objects of all stores, and stands in for a clock.
+var planted atomic.Int64
+
 // New returns an empty store.
-func New() *Store { return &Store{objects: map[string][]byte{}} }
+func New() *Store { return &Store{objects: map[string]object{}} }
 
 // Put stores a copy of data.
 func (s *Store) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
@@ -44,25 +53,39 @@ func (s *Store) PutAs(ctx context.Context, name string, data []byte) error {
 func (s *Store) Plant(name string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.objects[name] = slices.Clone(data)
+	s.objects[name] = object{data: slices.Clone(data), stamp: planted.Add(1)}
+}
+
+func (s *Store) find(ctx context.Context, name string) (object, error) {
+	if err := ctx.Err(); err != nil {
+		return object{}, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found, ok := s.objects[name]
+	if !ok {
+		return object{}, fmt.Errorf("%s: %w", name, objstore.ErrNotFound)
+	}
+	return found, nil
 }
 
 // Get returns a copy of the range.
 func (s *Store) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	data, ok := s.objects[name]
-	if !ok {
-		return nil, fmt.Errorf("%s: %w", name, objstore.ErrNotFound)
-	}
-	length, err := objstore.RangeLength(name, int64(len(data)), offset, length)
+	found, err := s.find(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Clone(data[offset : offset+length]), nil
+	length, err = objstore.RangeLength(name, int64(len(found.data)), offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(found.data[offset : offset+length]), nil
+}
+
+// Stamp returns a number that no other object has, in any store.
+func (s *Store) Stamp(ctx context.Context, name string) (int64, error) {
+	found, err := s.find(ctx, name)
+	return found.stamp, err
 }
 
 // Delete removes the object.

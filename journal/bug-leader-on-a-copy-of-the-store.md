@@ -1,0 +1,30 @@
+# A leader on a copy of the store took pushes
+
+**How it showed.** A tester of the store swapped the running leader's mount for a `cp -a` copy. Pushes were acknowledged into the copy alone, and the catalogs later refused the real store.
+The author of [the earlier fix](bug-copy-of-the-store-takes-pushes.md) had left a sibling open: a catalog that starts on a young copy led if no other could, though the copy lacked a push.
+Reading for this fix found two more. A leader whose mount came to show an empty store or an older copy took pushes from its own machine's gateway for 10 seconds. It also went on archiving there, and so made the older copy look like a store that had only lost its marker.
+And a copy of a store that had been adopted in the last four hours counted as adopted too.
+
+**Cause.** A store was judged by its objects alone, and a copy has the same. A young copy can't be told by them from the real store after the loss of its newest objects, with which a catalog must go on.
+
+**Fix.** A store also knows when it got an object, and no tool that copies can set that: a file's ctime, or S3's `Last-Modified`. The log records it for the marker. So a catalog knows a copy when it sees one, and there is one rule:
+a copy becomes the cluster's store only at the start of a term, after the catalogs on the original have had their turn, and if it has the archive's newest object and all that the log has named since.
+
+The leader checks the marker after it has found a push's objects, and after each of its own writes. On a copy it starts again, which ends its term. Without the marker it takes no push, and stores nothing more until it has judged the store anew.
+An archive now stands in for a lost marker only if it has no gap. The note of an adoption is deleted once the new marker is logged.
+
+| Option | Why not |
+|---|---|
+| Let the followers vote on whose store is real | They learn of a swap a second late, and the pushes of that second are lost. With one follower or none there is no majority |
+| Have a follower find each push's objects too | Pushes must go on with one catalog |
+| Refuse every copy until `spur adopt-store` | The manual's way to move a store would stop working, and `chown -R` changes every ctime |
+| A folder's device and inode | Devices differ between the hosts of one share, a restore reuses inodes, and S3 has neither |
+
+**What can't be told.** A lone leader whose store is swapped for a copy that lacks nothing has seen just what a move looks like, and goes on. Every acknowledged push is then in the copy, and the old store is refused.
+A snapshot of the whole disk keeps the ctimes. Every call then gives what the real store would after losing its newest objects, so the earlier rule is all that is left: the archive must reach the snapshot horizon.
+Only a copy's newest objects are looked for, since all would take a listing of the whole store. So the manual says to finish a copy after the cluster has stopped.
+
+**Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
+`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…` and `TestAStoreIsMoved`.
+
+**Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one a second. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.
