@@ -1,6 +1,6 @@
-# A rollback of all but the shards' disks can undo a revocation
+# A rollback of all but the shards' disks could undo a revocation
 
-**How it showed.** The author of [the shards' report](bug-rollback-that-shards-noticed.md) saw it by reading. Old copies of etcd, the store and the catalogs' disks are answered until a shard process reports them. They stayed hidden for good if the process's last note was no newer, as after a crash within a second, or if it was back over `--snapshot-age` after the log has passed its epoch.
+**How it showed.** The author of [the shards' report](bug-rollback-that-shards-noticed.md) saw it by reading. Old copies of etcd, the store and the catalogs' disks were answered until a shard process reported them. They stayed hidden for good if the process's last note was no newer, as after a crash within a second, or if it was back over `--snapshot-age` after the log has passed its epoch.
 
 **Cause.** Only the shards' disks know. Their note was written once a second, and the catalog keeps the hashes of entries only as long as snapshots.
 
@@ -9,18 +9,22 @@ One cache can stop the cluster no more easily than before: the note must pass it
 
 **Fix, for a crash.** The note is written as entries arrive. The access table's file now names its history and writer too, and counts if it is the newer of the two. Neither is synced, so a power cut still hides what the kernel had yet to write.
 
-**Still open: the time until a process reports.** No fix is possible that keeps the other promises. Take two clusters that were stopped at the same entry. One is simply restarted. The other runs on, revokes a token, and has its etcd, store and catalogs' disks put back.
-With the shard processes down, the two are the same in every byte that any running process can read, so they must answer alike.
+**Fix, for the time until a process reports.** With the shard processes down, a cluster that was rolled back and one that was only restarted are the same in every byte that a running process can read. So they must answer alike.
+The first attempt stopped there, and called a fix impossible. But both may answer 503. A catalog that starts now asks every shard process to find its newest entry in the log, and until then answers only the admin, whose rights aren't in the log.
+It goes on when all have, or 3 seconds after the first. A process that can't find its entry stops the cluster instead.
 
-| Answer | Why not |
+| Option | Why not |
 |---|---|
-| Refuse that token | The first cluster would refuse a good one |
-| Answer nothing until the shard processes have reported | Waiting for all lets one dead cache stop the cluster. Waiting for one, or for a time, leaves the leak, since that one may be empty or old. Either way a restart would hold up pushes and revocations, which are promised to need no shard |
-| End all tokens at each start | A restart must keep them |
+| Wait for all processes | One dead cache would stop the cluster |
+| Go on after some time with none | The leak would only begin later |
+| Let push tokens through | A revoked one could write. Pushes still need no shard, unless every catalog has restarted meanwhile too, and the admin's never do |
+| Have the leader count reports, and say so in the log | A restarted catalog would wait for an election and a gateway, and with a full etcd for good |
+| Wait only if the store [is a copy](bug-leader-on-a-copy-of-the-store.md) | A snapshot of the disk, or `rsync` over the old files, would pass |
 | Have each revocation synced on the shards' disks before it is answered | A cache could then hold up a revocation, and the shards may be down again at the start |
 
-What is answered meanwhile is names and settings, and code only from processes that never saw the lost entries.
+**What can't be told.** If each process that is up within those 3 seconds has an old or an empty disk too, then every disk in the running cluster is an old copy. That passes for a restart, until a newer one is back.
 
-**Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, whose first case is marked as a known bug, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
+**Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsAnswersOnlyTheAdminUntil…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 
 **Cost.** 10 bytes in each update, and one unsynced write of a sector for each tick that a shard process gets, where there was one a second.
+A catalog calls each shard process once when it starts. If one is dead, that catalog answers users 3 seconds later, and if all are, not until one is back. The other catalogs answer meanwhile.

@@ -8,4 +8,4 @@
 
 **Test.** `TestARollbackThatOnlyTheShardsDisksShowIsRefused`, and `TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost`, which now needs a recovery.
 
-**Cost.** One more call when a shard process starts, and a small write each second. Log format 4. The old state is [answered until a process reports](bug-rollback-stays-hidden.md).
+**Cost.** One more call when a shard process starts, and a small write each second. Log format 4. The old state was still [answered until a process reported](bug-rollback-stays-hidden.md).

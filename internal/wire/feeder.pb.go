@@ -355,9 +355,10 @@ const file_feeder_proto_rawDesc = "" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +
 	"\tReadSlice\x12\x12.spur.SliceRequest\x1a\x13.spur.SliceResponse\x12-\n" +
-	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x012A\n" +
+	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x012g\n" +
 	"\x06Tables\x127\n" +
-	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12$\n" +
+	"\bCheckLog\x12\v.spur.Empty\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_feeder_proto_rawDescOnce sync.Once
@@ -384,7 +385,8 @@ var file_feeder_proto_goTypes = []any{
 	(*FollowRequest)(nil),    // 8: spur.FollowRequest
 	(*NodeReport)(nil),       // 9: spur.NodeReport
 	(*GetAccessRequest)(nil), // 10: spur.GetAccessRequest
-	(*AccessPage)(nil),       // 11: spur.AccessPage
+	(*Empty)(nil),            // 11: spur.Empty
+	(*AccessPage)(nil),       // 12: spur.AccessPage
 }
 var file_feeder_proto_depIdxs = []int32{
 	5,  // 0: spur.Tick.updates:type_name -> spur.Update
@@ -395,12 +397,14 @@ var file_feeder_proto_depIdxs = []int32{
 	2,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
 	9,  // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
 	10, // 7: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
-	0,  // 8: spur.Feeder.Follow:output_type -> spur.Tick
-	3,  // 9: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
-	4,  // 10: spur.Feeder.Brief:output_type -> spur.Briefing
-	11, // 11: spur.Tables.GetAccess:output_type -> spur.AccessPage
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	11, // 8: spur.Tables.CheckLog:input_type -> spur.Empty
+	0,  // 9: spur.Feeder.Follow:output_type -> spur.Tick
+	3,  // 10: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
+	4,  // 11: spur.Feeder.Brief:output_type -> spur.Briefing
+	12, // 12: spur.Tables.GetAccess:output_type -> spur.AccessPage
+	11, // 13: spur.Tables.CheckLog:output_type -> spur.Empty
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

@@ -206,6 +206,7 @@ var Feeder_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Tables_GetAccess_FullMethodName = "/spur.Tables/GetAccess"
+	Tables_CheckLog_FullMethodName  = "/spur.Tables/CheckLog"
 )
 
 // TablesClient is the client API for Tables service.
@@ -215,6 +216,8 @@ const (
 // Tables is served by shard processes, from their own access tables. An empty page is a sign of life.
 type TablesClient interface {
 	GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AccessPage], error)
+	// CheckLog succeeds once the process has found in the log the newest entry that it was ever given.
+	CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type tablesClient struct {
@@ -244,6 +247,16 @@ func (c *tablesClient) GetAccess(ctx context.Context, in *GetAccessRequest, opts
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tables_GetAccessClient = grpc.ServerStreamingClient[AccessPage]
 
+func (c *tablesClient) CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Tables_CheckLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TablesServer is the server API for Tables service.
 // All implementations must embed UnimplementedTablesServer
 // for forward compatibility.
@@ -251,6 +264,8 @@ type Tables_GetAccessClient = grpc.ServerStreamingClient[AccessPage]
 // Tables is served by shard processes, from their own access tables. An empty page is a sign of life.
 type TablesServer interface {
 	GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error
+	// CheckLog succeeds once the process has found in the log the newest entry that it was ever given.
+	CheckLog(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedTablesServer()
 }
 
@@ -263,6 +278,9 @@ type UnimplementedTablesServer struct{}
 
 func (UnimplementedTablesServer) GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error {
 	return status.Error(codes.Unimplemented, "method GetAccess not implemented")
+}
+func (UnimplementedTablesServer) CheckLog(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckLog not implemented")
 }
 func (UnimplementedTablesServer) mustEmbedUnimplementedTablesServer() {}
 func (UnimplementedTablesServer) testEmbeddedByValue()                {}
@@ -296,13 +314,36 @@ func _Tables_GetAccess_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tables_GetAccessServer = grpc.ServerStreamingServer[AccessPage]
 
+func _Tables_CheckLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TablesServer).CheckLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tables_CheckLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TablesServer).CheckLog(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tables_ServiceDesc is the grpc.ServiceDesc for Tables service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Tables_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "spur.Tables",
 	HandlerType: (*TablesServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "CheckLog",
+			Handler:    _Tables_CheckLog_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "GetAccess",

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rolledBack is a fleet that runs on old copies of etcd, the catalog's disk and the store. Its shard process is
@@ -61,19 +60,14 @@ func rollBack(t *testing.T) *rolledBack {
 
 func (r *rolledBack) notePath() string { return filepath.Join(r.shard.Dir, "seen") }
 
-// requireNeverReads waits until the catalog has stopped, or the revoked token has had its answer to a request.
-func (r *rolledBack) requireNeverReads(path string) {
-	harness.Eventually(r.t, "a verdict on the token", func(ctx context.Context) error {
-		if !r.catalog.Running() {
-			return nil
-		}
-		_, err := r.revoked.Do(ctx, http.MethodGet, path, nil, nil)
-		require.Error(r.t, err, "the revoked token works")
-		if contract.StatusOf(err) == http.StatusUnauthorized {
-			return nil
-		}
+// requireCannotRead waits until the catalog answers the admin, and then wants a refusal for the revoked token.
+func (r *rolledBack) requireCannotRead(path string) {
+	harness.Eventually(r.t, "the catalog to answer", func(ctx context.Context) error {
+		_, err := r.admin.Do(ctx, http.MethodGet, path, nil, nil)
 		return err
 	})
+	_, err := r.revoked.Do(r.t.Context(), http.MethodGet, path, nil, nil)
+	require.Equal(r.t, http.StatusServiceUnavailable, contract.StatusOf(err), "the revoked token gets %v", err)
 }
 
 // requireStopsOnceTheShardIsBack fails if the shard process serves the old log instead.
@@ -83,8 +77,8 @@ func (r *rolledBack) requireStopsOnceTheShardIsBack() {
 		if !r.catalog.Running() {
 			return nil
 		}
-		page, err := r.revoked.Search(ctx, contract.Search{Query: "needle"})
-		require.True(r.t, err != nil || page.Partial, "the revoked token gets a complete answer")
+		_, err := r.revoked.Search(ctx, contract.Search{Query: "needle"})
+		require.Error(r.t, err, "the revoked token gets an answer")
 		return errors.New("it still runs")
 	})
 	awaitRollbackRefusal(r.t, r.catalog)
@@ -94,8 +88,9 @@ func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
 	t.Parallel()
 	t.Run("before a shard process is back", func(t *testing.T) {
 		t.Parallel()
-		knownbug.Expect(t, "a rollback of all but the shards' disks is answered until a shard process reports it")
-		rollBack(t).requireNeverReads("/api/v1/readable")
+		r := rollBack(t)
+		r.requireCannotRead("/api/v1/readable")
+		r.requireStopsOnceTheShardIsBack()
 	})
 	t.Run("when a crash has cost the shard process its last note", func(t *testing.T) {
 		t.Parallel()

@@ -56,6 +56,8 @@ type Config struct {
 	CheckpointEvery  time.Duration
 	// ScrubEvery is how long one pass over the objects that the catalog holds takes.
 	ScrubEvery time.Duration
+	// DialTables reaches a shard process, to hear of a rollback.
+	DialTables func(address string) wire.TablesClient
 
 	// dial stands in for Pool in tests.
 	dial func(address string) wire.CatalogClient
@@ -153,6 +155,8 @@ type replica struct {
 	late         lateObjects
 	questions    singleflight.Group
 	ailment      ailment
+	// witnessed is set once the shard processes have had their chance to report a rollback.
+	witnessed atomic.Bool
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -188,7 +192,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.hearWitnesses, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

@@ -63,6 +63,8 @@ type cluster struct {
 	archiveListing gate
 	// deletedBy holds, by name, the member that deleted an object.
 	deletedBy sync.Map
+	// silent holds the addresses of the shard processes that answer no catalog.
+	silent sync.Map
 	// visible is the newest visible epoch in the log.
 	visible atomic.Uint64
 	stubs   []wire.CatalogClient
@@ -124,7 +126,7 @@ func (m *member) start() {
 	m.startWith(Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute},
 		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: memberStore{m.store, m}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
-		dial: m.dial,
+		dial: m.dial, DialTables: m.dialTables,
 	})
 }
 
@@ -191,6 +193,24 @@ func (p peer) Pace(ctx context.Context, req *wire.PaceRequest, _ ...grpc.CallOpt
 		return nil, err
 	}
 	return p.to.server.Load().Pace(ctx, req)
+}
+
+// shardProcess confirms every log, unless its address is among the silent.
+type shardProcess struct {
+	wire.TablesClient
+	silent  *sync.Map
+	address string
+}
+
+func (c *cluster) dialTables(address string) wire.TablesClient {
+	return shardProcess{silent: &c.silent, address: address}
+}
+
+func (p shardProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
+	if _, silent := p.silent.Load(p.address); silent {
+		return nil, syscall.ECONNREFUSED
+	}
+	return &wire.Empty{}, nil
 }
 
 // memberStore is the store as one member reaches it.

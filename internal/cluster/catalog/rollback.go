@@ -4,13 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // When etcd, the store and the catalogs' disks are all put back to old copies, only shard processes can tell.
-// One that does logs it, so that every catalog stops, now and at each later start.
+// One that does logs it, so that every catalog stops, now and at each later start. The old log may lack a
+// revocation, so a catalog that has just started answers only the admin until the shard processes have had their say.
+
+const (
+	// witnessGrace is how long the other shard processes have once the first has found the log whole. One that is dead must not stop the cluster.
+	witnessGrace = 3 * time.Second
+	// witnessPause spaces the calls to a process that has yet to answer.
+	witnessPause = 100 * time.Millisecond
+	// witnessComplaintEvery outlasts a usual start of all machines.
+	witnessComplaintEvery = 30 * time.Second
+)
+
+var errUnwitnessed = rpc.Unavailable("this catalog has just started, and no shard process has confirmed yet that its log wasn't rolled back")
 
 var errRolledBack = errors.New("a shard process has seen writes that etcd and the object store both lack, so those are old copies. " +
 	"Put the newer ones back, or give those writes up with `spur recover --accept-loss`")
@@ -36,4 +54,65 @@ func (s *Server) checkRollbackStands(ctx context.Context, disk *wire.Meta) error
 		return errOtherHistory
 	}
 	return refusal
+}
+
+// checkWitnessed refuses a caller whose rights the log decides, while that may be an old copy. The cluster's own processes pass no credentials.
+func (r *replica) checkWitnessed(who *wire.Credentials) error {
+	if who == nil || who.Admin || r.witnessed.Load() {
+		return nil
+	}
+	return errUnwitnessed
+}
+
+// hearWitnesses sets witnessed once all shard processes have confirmed the log, or one has and the others have had time to object.
+func (r *replica) hearWitnesses() {
+	lastComplaint := time.Now()
+	for r.ctx.Err() == nil {
+		var layout *wire.Map
+		if err := r.read(func(v *state.View) error {
+			layout = v.Map()
+			return nil
+		}); err != nil {
+			return
+		}
+		if len(layout.Nodes) == 0 || r.askWitnesses(layout.Nodes) {
+			r.witnessed.Store(r.ctx.Err() == nil)
+			return
+		}
+		if time.Since(lastComplaint) > witnessComplaintEvery {
+			lastComplaint = time.Now()
+			slog.Warn("no shard process has confirmed that the log wasn't rolled back; until one has, this catalog answers only the admin")
+		}
+	}
+}
+
+// askWitnesses reports whether any has confirmed the log. It gives up if none does for a while, since others may have joined.
+func (r *replica) askWitnesses(nodes []*wire.Node) bool {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	giveUp := time.AfterFunc(peerTimeout, cancel)
+	defer giveUp.Stop()
+	var confirmed atomic.Bool
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			if r.awaitWitness(ctx, node.Address) && !confirmed.Swap(true) {
+				giveUp.Reset(witnessGrace)
+			}
+		})
+	}
+	calls.Wait()
+	return confirmed.Load()
+}
+
+// awaitWitness returns true once a shard process has confirmed the log, and false if ctx ends first.
+func (r *replica) awaitWitness(ctx context.Context, address string) bool {
+	for {
+		if _, err := r.DialTables(address).CheckLog(ctx, &wire.Empty{}); err == nil {
+			return true
+		}
+		if !wait.Sleep(ctx, witnessPause) {
+			return false
+		}
+	}
 }

@@ -46,6 +46,18 @@ func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (
 	return readAfter(s, func(r *replica) error { return r.catchUp(ctx) }, f)
 }
 
+// readFor is readCurrent for a caller who may not be the admin.
+func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f func(*state.View) (Resp, error)) (Resp, error) {
+	return readAfter(s, func(r *replica) error { return r.catchUpFor(ctx, who) }, f)
+}
+
+func (r *replica) catchUpFor(ctx context.Context, who *wire.Credentials) error {
+	if err := r.checkWitnessed(who); err != nil {
+		return err
+	}
+	return r.catchUp(ctx)
+}
+
 // Begin implements wire.CatalogServer.
 func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.BeginResponse, err error) {
 	var q *query.Query
@@ -58,7 +70,7 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 	resp, err := readAfter(s, func(r *replica) error {
 		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
 		name = r.name
-		return r.catchUp(ctx)
+		return r.catchUpFor(ctx, req.Credentials)
 	}, func(v *state.View) (*wire.BeginResponse, error) {
 		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
 		return v.Begin(req, q, time.Now())
@@ -77,7 +89,7 @@ func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire
 
 // GetRepo implements wire.CatalogServer.
 func (s *Server) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.GetRepoResponse, error) { return v.GetRepo(req, time.Now()) })
+	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.GetRepoResponse, error) { return v.GetRepo(req, time.Now()) })
 }
 
 // ListRepos implements wire.CatalogServer.

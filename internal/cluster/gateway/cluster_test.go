@@ -98,6 +98,7 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 	catalogServer := catalog.New(catalog.Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: time.Hour, RebuildAfter: time.Hour},
 		Dir:    t.TempDir(), Address: catalogAt.Addr().String(), Log: memlog.New(), Store: store, Shards: 4, Replicas: 1, CheckpointEvery: time.Hour,
+		DialTables: func(address string) wire.TablesClient { return wire.NewTablesClient(pool.Conn(address)) },
 	})
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)
 	catalogs := catalogclient.New(pool, []string{catalogAt.Addr().String()})

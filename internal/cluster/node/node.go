@@ -75,6 +75,8 @@ type Node struct {
 
 	// table is nil while the access table is being loaded.
 	table atomic.Pointer[access.Table]
+	// diskChecked is set once the log was found to have all that the disk had seen when the process started.
+	diskChecked atomic.Bool
 	// hosted is replaced, never changed.
 	hosted     atomic.Pointer[map[uint32]*host]
 	assignment atomic.Pointer[wire.Assignment]

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -125,4 +126,12 @@ func (n *Node) reportRollback(ctx context.Context, table *access.Cache) error {
 	report := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash, Writer: last.Writer}}
 	_, err = n.Catalog.Submit(ctx, &wire.Command{Kind: report, History: log.History})
 	return err
+}
+
+// CheckLog implements wire.TablesServer. It looks again, since the log may have been rolled back while this process ran.
+func (n *Node) CheckLog(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+	if !n.diskChecked.Load() {
+		return nil, rpc.Unavailable("this process has yet to compare its disk with the log")
+	}
+	return &wire.Empty{}, n.reportRollback(ctx, nil)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
@@ -62,6 +63,13 @@ type traffic struct {
 	waits map[string][]time.Duration
 }
 
+// contentProcess is a shard process that finds nothing missing from the log.
+type contentProcess struct{ wire.TablesClient }
+
+func (contentProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
+	return &wire.Empty{}, nil
+}
+
 func (h *host) serve(b *testing.B) *catalogclient.Client {
 	dir, _ := h.clone(b)
 	history := memlog.New()
@@ -74,6 +82,7 @@ func (h *host) serve(b *testing.B) *catalogclient.Client {
 	replica := catalog.New(catalog.Config{
 		Config: leader.Config{MinNodes: processes, SnapshotAge: snapshotAge, ObjectAge: time.Hour, RebuildAfter: time.Minute},
 		Dir:    dir, Address: "full", Log: distantLog{history}, Store: memstore.New(), CheckpointEvery: time.Hour,
+		DialTables: func(string) wire.TablesClient { return contentProcess{} },
 	})
 	server, pool := trust.NewServer(), trust.NewPool()
 	replica.Register(server)

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// join puts shard processes on the map.
+func (c *cluster) join(addresses ...string) {
+	reports := &wire.Reports{}
+	for _, address := range addresses {
+		reports.List = append(reports.List, &wire.NodeReport{Node: &wire.Node{Name: address, Machine: address, Address: address}})
+	}
+	_, err := c.Report(c.t.Context(), reports)
+	require.NoError(c.t, err)
+	time.Sleep(time.Second)
+}
+
+// refusals returns the error of each kind of read that is open to others than the admin.
+func (m *member) refusals(who *wire.Credentials) []error {
+	server, ctx := m.server.Load(), m.t.Context()
+	_, search := server.Begin(ctx, &wire.BeginRequest{Credentials: who, Query: "needle"})
+	_, identify := server.Begin(ctx, &wire.BeginRequest{Credentials: who})
+	_, get := server.GetRepo(ctx, &wire.GetRepoRequest{Credentials: who, Name: "o/a"})
+	_, list := server.ListReadable(ctx, &wire.ListReadableRequest{Credentials: who, Limit: 1})
+	return []error{search, identify, get, list}
+}
+
+func TestACatalogThatStartsAnswersOnlyTheAdminUntilTheShardProcessesHaveHadTheirSay(t *testing.T) {
+	answered := make([]error, 4)
+	refused := []error{errUnwitnessed, errUnwitnessed, errUnwitnessed, errUnwitnessed}
+	ada, stranger := &wire.Credentials{User: "ada"}, &wire.Credentials{}
+	restartWithSilent := func(t *testing.T, test func(*cluster, *member)) {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			c.join("first", "second")
+			c.silent.Store("first", true)
+			c.silent.Store("second", true)
+			require.NoError(t, c.restart())
+			time.Sleep(20 * time.Second)
+			only := c.members[0]
+			require.Equal(t, refused, only.refusals(ada))
+			require.Equal(t, refused, only.refusals(stranger))
+			require.Equal(t, answered, only.refusals(admin))
+			require.NoError(t, c.pushInto(c.store, "o/a"))
+			test(c, only)
+		})
+	}
+	t.Run("all come back", func(t *testing.T) {
+		restartWithSilent(t, func(c *cluster, only *member) {
+			c.silent.Clear()
+			time.Sleep(2 * witnessPause)
+			require.Equal(c.t, answered, only.refusals(ada))
+		})
+	})
+	t.Run("one stays dead", func(t *testing.T) {
+		restartWithSilent(t, func(c *cluster, only *member) {
+			c.silent.Delete("first")
+			time.Sleep(witnessGrace - witnessPause)
+			require.Equal(c.t, refused, only.refusals(ada))
+			time.Sleep(3 * witnessPause)
+			require.Equal(c.t, answered, only.refusals(ada))
+		})
+	})
+	t.Run("both are replaced", func(t *testing.T) {
+		restartWithSilent(t, func(c *cluster, only *member) {
+			c.join("third")
+			time.Sleep(peerTimeout + witnessGrace)
+			require.Equal(c.t, answered, only.refusals(ada))
+		})
+	})
+}
