@@ -1,6 +1,9 @@
 package api
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 // SignedIn stands for every user, among a repository's readers.
 const SignedIn = "user:*"
@@ -64,6 +67,9 @@ type Status struct {
 	// ReindexBytes of content to go. Until that ends, results are in the old order and symbol: is unavailable.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
+	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
+	LastBackup  time.Time `json:"last_backup,omitzero"`
+	BackupStale bool      `json:"backup_stale"`
 	// Catalogs are the addresses of those that are up, and have caught up with the log.
 	Catalogs []string     `json:"catalogs"`
 	Etcd     []EtcdMember `json:"etcd"`

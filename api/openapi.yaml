@@ -874,6 +874,8 @@ components:
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
         reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Until that ends, symbol: gets 503."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
+        last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
+        backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
         lag: {$ref: "#/components/schemas/Lag"}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}

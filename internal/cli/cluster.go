@@ -74,6 +74,11 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
 	}
+	if s.BackupStale {
+		table.row("backup", "stale: the newest is from "+humanize.Time(s.LastBackup)+"; `spur backup` says why it fails")
+	} else if !s.LastBackup.IsZero() {
+		table.row("backup", "from "+humanize.Time(s.LastBackup))
+	}
 	table.row("etcd", api.DescribeEtcd(s.Etcd))
 	table.row("catalogs", strings.Join(s.Catalogs, ", "))
 	if len(s.NeededHosts) == 0 {

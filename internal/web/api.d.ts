@@ -131,6 +131,8 @@ declare namespace API {
     content_bytes: number;
     index_bytes: number;
     pending_pushes: number;
+    last_backup?: string;
+    backup_stale: boolean;
     damaged_repos: number;
     damaged?: string[];
     lag: Lag;

@@ -3394,6 +3394,8 @@ type ClusterStatus struct {
 	Reindexing    bool   `protobuf:"varint,40,opt,name=reindexing,proto3" json:"reindexing,omitempty"`
 	OutdatedBytes uint64 `protobuf:"varint,41,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	LeaderVersion string `protobuf:"bytes,60,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
+	// The moment that the newest backup holds, in seconds since 1970, or 0 if the leader knows of none.
+	LastBackup    int64 `protobuf:"varint,61,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3580,6 +3582,13 @@ func (x *ClusterStatus) GetLeaderVersion() string {
 		return x.LeaderVersion
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetLastBackup() int64 {
+	if x != nil {
+		return x.LastBackup
+	}
+	return 0
 }
 
 type PaceRequest struct {
@@ -4193,7 +4202,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcb\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xec\x05\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4222,7 +4231,9 @@ const file_cluster_proto_rawDesc = "" +
 	"reindexing\x18( \x01(\bR\n" +
 	"reindexing\x12%\n" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
-	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"u\n" +
+	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\x12\x1f\n" +
+	"\vlast_backup\x18= \x01(\x03R\n" +
+	"lastBackup\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +

@@ -3336,6 +3336,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBackup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackup))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.LeaderVersion) > 0 {
 		i -= len(m.LeaderVersion)
 		copy(dAtA[i:], m.LeaderVersion)
@@ -5125,6 +5132,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	l = len(m.LeaderVersion)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastBackup != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBackup))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13847,6 +13857,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBackup", wireType)
+			}
+			m.LastBackup = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBackup |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

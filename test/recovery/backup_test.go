@@ -2,18 +2,22 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -173,4 +177,26 @@ func TestDamageToABackupCostsOnlyWhatItHeld(t *testing.T) {
 	})
 	push(t, restored.Admin, "o/hit", "one")
 	requireSees(t, restored.Admin, "o/hit@one", "o/spared@two")
+}
+
+func TestTheStatusTellsOfAStaleBackup(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, slices.Concat(small, []string{"--checkpoint-every", "1s"})...)
+	awaitStatus := func(row string) {
+		harness.Eventually(t, "the status to match "+row, func(context.Context) error {
+			status := harness.Run(t, c.AdminToken, "status", "--server", c.URL).Stdout
+			if !regexp.MustCompile(row).MatchString(status) {
+				return errors.New(status)
+			}
+			return nil
+		})
+	}
+	succeed(t, "backup", "--data", c.Dir, "--to", filepath.Join(t.TempDir(), "backup"))
+	awaitStatus(`backup +from `)
+
+	receipt := glob(t, c.Dir, "objects", "_log", "*_receipt.*")[0]
+	cluster, label, _, _ := objstore.ParseName(filepath.Base(receipt))
+	earlier := objstore.NewName(cluster, label, uint64(time.Now().Add(-50*time.Hour).Unix()))
+	require.NoError(t, os.Rename(receipt, filepath.Join(filepath.Dir(receipt), earlier)))
+	awaitStatus(`backup +stale: the newest is from 2 days ago`)
 }

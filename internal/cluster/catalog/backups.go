@@ -17,24 +17,40 @@ var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "spur_catalog_last_backup_timestamp_seconds", Help: "On a catalog that has led, the moment that the newest backup holds. 0 if there is none.",
 })
 
-// watchBackups reports the newest backup's time, and deletes the receipts of older ones.
+// watchBackups looks for receipts as soon as this replica leads, and then now and again.
 func (r *replica) watchBackups() {
-	r.every(min(receiptsEvery, r.CheckpointEvery), "collect", func(ctx context.Context) error {
-		receipts, err := archive.ListReceipts(ctx, r.Store, r.state.Meta().Cluster.GetId())
-		if err != nil {
-			return err
-		}
-		if len(receipts) == 0 {
-			lastBackup.Set(0)
+	var term uint64
+	var due time.Time
+	r.every(renewalCheck, "collect", func(ctx context.Context) error {
+		if term == r.termStart.Load() && time.Now().Before(due) {
 			return nil
 		}
-		newest := len(receipts) - 1
-		lastBackup.Set(float64(receipts[newest].AsOf.Unix()))
-		for _, older := range receipts[:newest] {
-			if err := r.Store.Delete(ctx, older.Name); err != nil {
-				return err
-			}
-		}
-		return nil
+		term, due = r.termStart.Load(), time.Now().Add(min(receiptsEvery, r.CheckpointEvery))
+		return r.readReceipts(ctx)
 	})
+}
+
+// readReceipts notes the newest backup's time, and deletes the receipts of older ones.
+func (r *replica) readReceipts(ctx context.Context) error {
+	receipts, err := archive.ListReceipts(ctx, r.Store, r.state.Meta().Cluster.GetId())
+	if err != nil {
+		return err
+	}
+	if len(receipts) == 0 {
+		r.noteBackup(0)
+		return nil
+	}
+	newest := len(receipts) - 1
+	r.noteBackup(receipts[newest].AsOf.Unix())
+	for _, older := range receipts[:newest] {
+		if err := r.Store.Delete(ctx, older.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) noteBackup(seconds int64) {
+	r.lastBackup.Store(seconds)
+	lastBackup.Set(float64(seconds))
 }

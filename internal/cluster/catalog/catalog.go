@@ -155,6 +155,8 @@ type replica struct {
 	late         lateObjects
 	questions    singleflight.Group
 	ailment      ailment
+	// lastBackup is as in wire.ClusterStatus.
+	lastBackup atomic.Int64
 	// witnessed is set once the shard processes have had their chance to report a rollback.
 	witnessed atomic.Bool
 	// founding says that the log and the store were both found empty, so a cluster may be begun.

@@ -352,6 +352,7 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	if refusal := r.asLeader(func(l *leader.Leader) {
 		err = r.read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
+			status.LastBackup = r.lastBackup.Load()
 			return nil
 		})
 	}); refusal != nil {

@@ -21,6 +21,8 @@ const (
 	// startGrace is how long a new gateway waits for every shard before it makes
 	// do with some. Without it, one restarted during an outage would never serve.
 	startGrace = 2 * time.Minute
+	// backupStaleAfter is that of the alert SpurBackupStale. It leaves a daily backup time to run.
+	backupStaleAfter = 26 * time.Hour
 )
 
 func (s *Server) status(c *call) error {
@@ -59,6 +61,10 @@ func (s *Server) status(c *call) error {
 			Leader: now.Leader, LeaderVersion: now.LeaderVersion, Head: now.Head, Visible: now.Visible,
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
 		},
+	}
+	if now.LastBackup != 0 {
+		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
+		status.BackupStale = time.Since(status.LastBackup) > backupStaleAfter
 	}
 	for _, n := range now.Nodes {
 		status.Machines = append(status.Machines, api.Machine{

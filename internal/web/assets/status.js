@@ -20,6 +20,7 @@ export async function statusView({ signal }) {
     partly &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
+    status.backup_stale && notice("warning", "No backup has succeeded for over a day", `The newest is from ${status.last_backup}.`),
     h("dl", { class: "tiles" },
       tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
       tile("Repositories", number(status.repos), atLeast + count(status.blobs, "distinct file")),
