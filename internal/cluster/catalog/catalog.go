@@ -171,6 +171,8 @@ type replica struct {
 	// last is the newest entry, which this process has had since lastEntry.
 	last      *wire.Meta
 	lastEntry time.Time
+	// foundFull is when etcd last refused an entry for lack of room.
+	foundFull time.Time
 
 	sought sought
 }

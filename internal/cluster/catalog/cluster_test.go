@@ -54,7 +54,9 @@ type cluster struct {
 	members []*member
 	// storeFull makes the store refuse the members' new objects.
 	storeFull atomic.Bool
-	// unlistable makes it fail their listings, but for the archive's, and undeletable their deletes of some names.
+	// logFull makes the log refuse every entry.
+	logFull atomic.Bool
+	// unlistable makes the store fail their listings, but for the archive's, and undeletable their deletes of some names.
 	unlistable  atomic.Bool
 	undeletable sync.Map
 	// archiveUnlistable makes it fail their listings of the archive.
@@ -299,6 +301,9 @@ func (l link) Seen(ctx context.Context) (log.Position, error) {
 
 func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
 	return through(ctx, l, func() (log.Entry, error) {
+		if l.logFull.Load() {
+			return log.Entry{}, log.ErrFull
+		}
 		entry, err := l.Log.Append(ctx, after, payload, anchor)
 		if batch := (&wire.Batch{}); err == nil && batch.UnmarshalVT(payload) == nil {
 			l.visible.Store(max(l.visible.Load(), batch.Visible))

@@ -187,6 +187,9 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 	if err == nil || r.ctx.Err() != nil {
 		return
 	}
+	if errors.Is(err, log.ErrFull) {
+		r.noteFull()
+	}
 	if !errors.Is(err, log.ErrConflict) {
 		slog.Warn("can't append to the log", "error", err)
 	}

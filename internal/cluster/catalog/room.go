@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -111,4 +112,28 @@ func (r *replica) mayUseReserve(cmd *wire.Command) (may bool) {
 		})
 	}
 	return may || cmd.SizeVT() <= smallCommand
+}
+
+// Once even the reserve is used up, the log stands still and no catalog can take the lead. Raising the quota takes a restart of each host,
+// whose shard processes must then find the gateways. So until the log grows again, any catalog takes reports and gives the status.
+
+func (r *replica) noteFull() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if !r.leading && r.foundFull.Before(r.lastEntry) {
+		r.leader.TakeOffice(now)
+	}
+	r.foundFull = now
+}
+
+// standIn runs f with the leader's memory if etcd is full, and reports whether it did.
+func (r *replica) standIn(f func(*leader.Leader)) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	full := r.foundFull.After(r.lastEntry) && time.Since(r.foundFull) < 2*appendTimeout
+	if full {
+		f(r.leader)
+	}
+	return full
 }

@@ -76,3 +76,25 @@ func TestANearlyFullEtcdTakesRemovalsAndEmptiesItself(t *testing.T) {
 		require.NoError(t, setReaders("o/more", 1000))
 	})
 }
+
+func TestWhileEtcdIsFullAShardProcessFindsTheGatewaysThoughNoCatalogLeads(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.logFull.Store(true)
+		for _, m := range c.members {
+			require.NoError(t, m.stop())
+			m.start()
+		}
+		time.Sleep(2 * unfitElectionAfter)
+		_, err := c.members[2].server.Load().Report(t.Context(), &wire.Reports{Feeder: "gateway"})
+		require.NoError(t, err)
+		found, err := c.Report(t.Context(), &wire.Reports{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"gateway"}, found.Addresses)
+
+		c.logFull.Store(false)
+		time.Sleep(time.Second)
+		_, follows := c.roles()
+		_, err = follows.server.Load().Report(t.Context(), &wire.Reports{Feeder: "gateway"})
+		require.ErrorIs(t, err, errNotLeader)
+	})
+}

@@ -315,6 +315,9 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 			l.Report(now, report)
 		}
 	})
+	if len(feeders.Addresses) == 0 && r.stale() {
+		return nil, errNotLeader // The gateways may be calling another that stands in.
+	}
 	return feeders, err
 }
 
@@ -322,6 +325,9 @@ func (s *Server) tellLeader(f func(*leader.Leader)) (*wire.Empty, error) {
 	r, err := s.replica()
 	if err != nil {
 		return nil, err
+	}
+	if r.standIn(f) {
+		return &wire.Empty{}, nil
 	}
 	// A leader that is cut off from etcd doesn't know that it was deposed.
 	if r.stale() {
@@ -349,14 +355,15 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if refusal := r.asLeader(func(l *leader.Leader) {
+	describe := func(l *leader.Leader) {
 		err = r.read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
 			status.LastBackup = r.lastBackup.Load()
 			return nil
 		})
-	}); refusal != nil {
-		return nil, refusal
+	}
+	if r.asLeader(describe) != nil && !r.standIn(describe) {
+		return nil, errNotLeader
 	}
 	return status, err
 }

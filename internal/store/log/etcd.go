@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -138,7 +139,11 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 	var attempts atomic.Int32
 	response, err := ask(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		attempts.Add(1)
-		return pb.NewKVClient(member).Txn(ctx, txn)
+		response, err := pb.NewKVClient(member).Txn(ctx, txn)
+		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			return nil, fmt.Errorf("%w: %w", ErrFull, err)
+		}
+		return response, err
 	})
 	if err != nil {
 		return Entry{}, err

@@ -25,6 +25,8 @@ var (
 	ErrTrimmed = errors.New("the log no longer holds the next entry")
 	// ErrForked means that the log was rewound, or is another cluster's.
 	ErrForked = errors.New("the log doesn't continue what was read before")
+	// ErrFull means that etcd has reached its quota, and takes no entry from anyone.
+	ErrFull = errors.New("etcd is full")
 	// ErrDamaged means that a stored value fails its hash, or has an unknown format.
 	ErrDamaged = errors.New("the log is damaged")
 )
