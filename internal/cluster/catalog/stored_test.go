@@ -249,6 +249,7 @@ func TestALeaderIsElectedWhileTheStoreIsDownForAll(t *testing.T) {
 		leads.pause(true)
 		defer leads.pause(false)
 		c.set(&wire.SetRepo{Name: "o/a"})
+		require.NotContains(t, c.begin(admin, 0).Leader, leads.address)
 	})
 }
 
