@@ -74,7 +74,17 @@ func stampOf(path string) (stamp, error) {
 	return stamp{size: stat.Size, inode: stat.Ino, modified: time.Unix(stat.Mtim.Unix()), changed: time.Unix(stat.Ctim.Unix())}, nil
 }
 
+// head fails if a git repository has taken the folder's place since it was opened. Pushed as the folder's, its files would pass for proof that it is the same.
 func (f *folder) head(ctx context.Context) (string, error) {
+	commit, err := f.scan(ctx)
+	if isRepo(f.root) {
+		return "", fmt.Errorf("%s has just become a git repository", f.root)
+	}
+	return commit, err
+}
+
+// scan lists and hashes the files, and returns their commit.
+func (f *folder) scan(ctx context.Context) (string, error) {
 	entries, err := f.list(ctx)
 	if err == nil {
 		err = f.identify(ctx, entries)
@@ -164,6 +174,8 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return nil
 		case err != nil:
 			return err
+		case d.Name() == ".git" && f.isApart(filepath.Dir(relative)):
+			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
 		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || f.isApart(relative)):
 			return fs.SkipDir
 		case relative == ".":

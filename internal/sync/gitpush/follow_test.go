@@ -73,6 +73,21 @@ func TestACloneThatArrivesAfterTheSearchIsNoPartOfTheFolder(t *testing.T) {
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
 }
 
+func TestACloneThatTakesAFoldersPathDuringAPassGetsNoReaders(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+	look := startFollower(t, s, site.Path)
+	s.Share("me/site")
+	site.Write(pushtest.Files{"a": "2"})
+	s.BeforeNextPush(func() {
+		require.NoError(t, os.RemoveAll(site.Path))
+		pushtest.Init(t, site.Path).Commit(pushtest.Files{"secret": "3"})
+	})
+	s.LoseNext("POST /api/v1/push", func() {}) // So it is read once more in that pass.
+	look()
+	look()
+	require.NotContains(t, s.Files("me/site"), "secret")
+}
+
 func TestAnothersPushIsPutRight(t *testing.T) {
 	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
 	repo.Commit(pushtest.Files{"a": "main"})

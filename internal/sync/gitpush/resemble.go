@@ -15,7 +15,7 @@ const sampleFiles = 16
 // resembles reports whether a repository is likely an earlier state of the folder. A folder has no history to prove that, so it
 // is enough that the repository has half of a sample of its paths. They are looked up in its lists of folders, which need no shard.
 func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	commit, err := f.head(ctx)
+	commit, err := f.scan(ctx)
 	if err != nil || commit == withLayout(repo.AcknowledgedCommit, layoutOf(commit)) {
 		return err == nil
 	}
