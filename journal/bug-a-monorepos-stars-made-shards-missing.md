@@ -32,6 +32,7 @@ Two of those are wrong answers, and the bug only marks shards as missing, so it 
 | Make the step quicker | It took 5.8 µs a location, of which the index of paths was about a third, and filling and storing the tables a quarter. Even a tenth of that is near 4 s for a full shard. |
 | Look the new settings up until a rewrite in the background is done | Runs are ordered by rank and indexed by readers and owner, and so are the sights that keep private code out of a search's time. Each would need a second path, where a mistake is a leak. |
 | Stage the rewrite, and publish it like a push | A removal can't wait for that, and a repository would have two sets of settings meanwhile. |
+| Announce the change in one entry, and make it in a later one, once shards have built its runs | It serves only changes that may wait, such as stars. The runs must be squared with pushes that come between, and the step still walks each location to find what it ends |
 
 **Test.** `TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository`, which is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Two limits count real bytes. A push may bring one shard 192 MiB of paths. A repository's paths may go past 256 bytes each by 64 MiB in all, which each commit records, so several pushes can't add up to more.
 A plain limit on a repository's paths would have had to lie either below real monorepos or above a machine's memory, since one content puts them all on one shard.
-Reading paths through the cache would end the need for both, but every filter and sort takes them as slices of memory. That was not tried.
+Reading paths through the cache would end the need for both, but every filter and sort takes them as slices of memory. That was [done later](bug-stored-paths-add-up-in-memory.md) for long paths. The limits stay, since a push's paths are staged in memory.
 Paths of ordinary length still add up over many pushes, as content does.
 
 **Test.** `TestARepositorysLongPathsAreBoundedOverAllItsPushes` and `TestAPushBringsBoundedPathsToEachShard`.

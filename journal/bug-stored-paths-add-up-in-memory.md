@@ -1,15 +1,34 @@
 # Stored paths add up in a shard process's memory
 
+This is mended for the length of paths, and open for the number of files.
+
 **How it showed.** Found by [the run of the worst inputs](floods-and-worst-inputs.md). Fifty repositories, each at the limit of 64 MiB of very long paths, were pushed with one content. The gateway took 44, and both replicas of that content's shard died at a cap of 1.5 GB.
 
-**Cause.** A shard keeps every path whole, in memory. [The limits](bug-long-paths-filled-memory.md) bound a push and a repository, but whoever may push can make more repositories.
+**Cause.** A shard kept every path whole, in memory. [The limits](bug-long-paths-filled-memory.md) bound a push and a repository, but whoever may push can make more repositories.
 
-**Fix.** None: **this is still open.** Three ways were weighed, and none was built.
+**Fix.** A run keeps its paths of over 256 bytes in a file of their own, and reads them through the checked cache. A merge writes them there as it goes. Ordinary paths are where they were, so real repositories seldom touch the file.
 
-- Mapping a run's file would let the kernel drop its pages, but they would come back unchecked, and a bad disk would give wrong paths.
-- Reading paths through the checked cache is right, but every filter and sort takes them as slices of memory.
-- A limit on the cluster's sum would have one owner's paths refuse another's pushes. Spur has no quota for content either.
+| Also weighed | Why not |
+|---|---|
+| Map a run's file | The kernel could drop its pages, but they would come back unchecked, and a bad disk would give wrong paths |
+| Read all paths through the cache | Every filter and sort would pay for it |
+| Limit the cluster's sum of long paths | One owner's paths would refuse another's pushes. And what is deleted stays until a merge, so pushing and deleting would pass the limit |
 
-**Test.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp` is marked as a known bug.
+**What went wrong on the way.** Publishing a push looks each of its paths up in the older runs, and each step of that search now read a path. The sixth push below took 2.1 s to publish, and 3.5 s with paths of 270 bytes, where a shard has 4 s.
+The search now reads into one buffer, and begins where the last one ended. It also ran outside the guard that turns a bad read into damage, and is inside it now.
 
-**Cost.** None.
+**Cost.** One shard with a cache of 128 MiB took six pushes of 64 MiB of paths each, all of one content, and then merged them. Single runs, on four cores of a busy machine.
+
+| Paths of | | `RssAnon` after the first push, the sixth, the merge (MB) | The sixth push: staging, publishing | A regex that reads most paths |
+|---|---|---|---|---|
+| 4,096 bytes | before | 379, 699, 502 | 4.0 s, 0.17 s | 1.9 s |
+| | after | 314, 351, 198 | 3.6 s, 0.48 s | 3.0 s |
+| 270 bytes | before | 553, 942, 658 | 5.6 s, 0.60 s | 2.5 s |
+| | after | 475, 346, 311 | 9.9 s, 1.15 s | 5.0 s |
+
+A search isn't charged for reading long paths from disk, though its deadline holds. A run that loses that file is lost as if its tables were.
+
+**What is open.** Each file still takes about 70 bytes and up to 256 of its path, and nothing limits how many a token may store. No fixed limit would do, since the number that fits depends on the machine, and real repositories have millions.
+Refusing pushes by the room that shard processes report would need room to be reserved for those in flight, and would let one pusher have everyone's pushes refused. That wasn't built.
+
+**Tests.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp`, `TestLongPathsStayOutOfARunsTables`, `TestABadLongPathIsDamage`, and a quarter of the shard's random histories. `TestTheFilesOfManyRepositoriesDoNotAddUpInMemory` is expected to fail.

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const atOnce = 50
@@ -49,7 +48,7 @@ func (s *stage) byPushers(files int, lines string) func(int) request {
 	}
 }
 
-// toOneRepo is byPushers for a push whose paths would add up in the shards' memory, if each caller had a repository.
+// toOneRepo is byPushers for a push so large that the shards would take many minutes to index one for each caller.
 func (s *stage) toOneRepo(files int, lines string) func(int) request {
 	requestOf := s.byPushers(files, lines)
 	return func(caller int) request {
@@ -59,9 +58,12 @@ func (s *stage) toOneRepo(files int, lines string) func(int) request {
 	}
 }
 
-// longPaths returns the lines of so many files with the longest paths.
-func longPaths(files int) string {
-	return strings.Join(numbered(`{"path": "%04096d", "content": "x"}`+"\n", files), "")
+// mostLongPaths is how many of the longest a repository may have.
+const mostLongPaths = limits.RepoOverlengthBytes / 4096
+
+// longPaths returns the lines of so many files, whose paths end in a digit.
+func longPaths(digit int) string {
+	return strings.Join(numbered(`{"path": "%04095d`+fmt.Sprint(digit)+`", "content": "x"}`+"\n", mostLongPaths), "")
 }
 
 func (s *stage) querying(route, query string) func(int) request {
@@ -186,10 +188,7 @@ var worstPushes = []worstInput{
 	{"the most definitions", true, func(s *stage) func(int) request {
 		return s.byPushers(1, pushLines(contract.File{Path: "f.go", Content: strings.Join(numbered("func F%07d() {}\n", blob.MaxSize/20), "")}))
 	}},
-	{"the longest paths", true, func(s *stage) func(int) request {
-		const files = limits.RepoOverlengthBytes / 4096
-		return s.toOneRepo(files, longPaths(files))
-	}},
+	{"the longest paths", true, func(s *stage) func(int) request { return s.toOneRepo(mostLongPaths, longPaths(0)) }},
 	{"the most files", true, func(s *stage) func(int) request {
 		return s.toOneRepo(limits.PushFiles, strings.Join(numbered(`{"path": "%d", "content": "x"}`+"\n", limits.PushFiles), ""))
 	}},
@@ -245,12 +244,11 @@ func sendEach(t *testing.T, inputs []worstInput) {
 }
 
 func TestTheLongPathsOfManyRepositoriesDoNotAddUp(t *testing.T) {
-	knownbug.Expect(t, "a shard process keeps every stored path whole in memory, so many repositories of very long paths exhaust it")
-	const repos, files = 6, limits.RepoOverlengthBytes / 4096
+	const repos = 6
 	s := newStage(t)
-	requestOf := s.byPushers(files, longPaths(files))
 	for repo := range repos {
-		require.Equal(t, answered, s.send(t.Context(), clientAt(0), requestOf(repo)))
+		push := request{line: "POST push", token: s.AdminToken, body: []string{pushHeader(repo, 1, mostLongPaths), longPaths(repo)}}
+		require.Equal(t, answered, s.send(t.Context(), clientAt(0), push))
 	}
 	harness.AwaitSettled(t, s.Admin)
 	require.Less(t, s.Processes(harness.Shard)[0].Memory(), int64(repos*limits.RepoOverlengthBytes))

@@ -6,7 +6,7 @@ import (
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
-// pathWeight keeps a push's paths within what shards can hold. They keep each path whole in memory,
+// pathWeight keeps a push's paths within what shards can hold. They stage each path whole in memory,
 // however well it packs, and all the paths of one content lie on one shard.
 type pathWeight struct {
 	shards uint32

@@ -61,26 +61,42 @@ type builder struct {
 	scratch      []*disk.Memory
 	small        *arena.Arena[uint64] // holds the tables that aren't in scratch
 	pacer        *sched.Pacer
+	lastKey      groupKey // that of the last group
+	longWriter   longPathWriter
 }
 
-func build(ctx context.Context, base disk.Path, room capacity, fill func(*builder) error) (*Run, error) {
+func build(ctx context.Context, base disk.Path, room capacity, fill func(*builder) error) (built *Run, err error) {
 	if room.events > math.MaxUint32/(int(kinds)+1) {
 		return nil, errors.New("too many locations for one shard")
 	}
 	b := &builder{small: arenas.Get().(*arena.Arena[uint64]), pacer: sched.NewPacer(ctx), languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
 	defer arenas.Put(b.small)
 	defer b.free()
+	b.longWriter.path = base.WithExt(longExt)
+	defer func() {
+		if built == nil { // Damage in an input also leaves by way of a panic.
+			b.long.close()
+			b.longWriter.discard()
+		}
+	}()
 	b.names = []byte("\n")
 	b.attributes = []linguist.Attributes{0}
 	b.blobs = scratch[blobRow](b, room.blobs+1)
 	b.groups = scratch[groupRow](b, room.groups+1)
 	b.events = scratch[eventRow](b, room.events)
+	if base != disk.InMemory {
+		room.pathBytes = min(room.pathBytes, room.groups*longestInMemory)
+	}
 	b.paths = scratch[byte](b, room.pathBytes)
 	if err := fill(b); err != nil {
 		return nil, err
 	}
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
 	b.startGroup(groupKey{})
+	if b.long, err = b.longWriter.finish(); err != nil {
+		return nil, err
+	}
+	b.longSums = b.longWriter.pageSums
 	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -123,7 +139,7 @@ func (b *builder) add(e *Event) {
 	if newBlob {
 		b.blobs = append(b.blobs, blobRow{id: e.Blob, firstEvent: uint32(len(b.events))})
 	}
-	if newBlob || e.groupKey().compare(b.lastGroupKey()) != 0 {
+	if newBlob || e.groupKey().compare(b.lastKey) != 0 {
 		b.startGroup(e.groupKey())
 	} else if newer := &b.events[len(b.events)-1]; newer.repo == e.Repo {
 		b.summary.expire(newer.epoch)
@@ -152,18 +168,19 @@ func (s *summary) expire(epoch uint64) {
 	s.lastExpiry = max(s.lastExpiry, epoch)
 }
 
-func (b *builder) lastGroupKey() groupKey {
-	last := &b.groups[len(b.groups)-1]
-	return groupKey{b.paths[last.pathStart():], b.attributes[last.attributes]}
-}
-
 func (b *builder) startGroup(key groupKey) {
 	start := uint64(len(b.paths))
 	b.groups = append(b.groups, groupRow{
 		pathLow: uint32(start), pathHigh: uint8(start >> 32),
 		firstEvent: uint32(len(b.events)), blob: uint32(len(b.blobs) - 1), attributes: b.attributesID(key.attributes),
 	})
-	b.paths = append(b.paths, key.path...)
+	b.lastKey = key
+	if len(key.path) <= longestInMemory || b.longWriter.path == disk.InMemory {
+		b.paths = append(b.paths, key.path...)
+		return
+	}
+	b.groups[len(b.groups)-1].isLong = 1
+	b.paths = b.longWriter.add(b.paths, key.path)
 }
 
 func (b *builder) attributesID(attributes linguist.Attributes) uint16 {
@@ -240,7 +257,7 @@ func (b *builder) finish(ctx context.Context, base disk.Path) (r *Run, err error
 	}
 	b.pacer.Did(time.Duration(len(b.events)) * perRow)
 	if r, err = b.store(base.WithExt(Ext)); err == nil {
-		r.pathIndex = index
+		r.pathIndex, r.long = index, b.long
 		return r, nil
 	}
 	if index != nil {

@@ -157,7 +157,9 @@ func eachInBoth(walked, other *Run, pacer *sched.Pacer, visit func(inWalked, inO
 			if isOldest := e.n+1 == span.end || (Ref{walked, e.n + 1}).successor() == Forever; !isOldest {
 				continue
 			}
-			if inOther, ok := otherSpan.eventOf(e); ok && !visit(e, inOther) {
+			near := otherSpan.around(e.groupKey())
+			otherSpan.first = near.first // Keys come in order.
+			if inOther, ok := near.eventOf(e); ok && !visit(e, inOther) {
 				return
 			}
 		}

@@ -6,7 +6,7 @@
 // the repository's access.Word, and a change of that Word is a new event, so whatever a
 // run says of rank, owner and readers stays true for the epochs that its events govern.
 //
-// Runs are safe for concurrent use. Their path index may be on disk, so read them inside Guard.
+// Runs are safe for concurrent use. Their path index and their long paths may be on disk, so read them inside Guard.
 // docs/formats/locations.md gives the bytes.
 package locations
 

@@ -11,11 +11,12 @@ import (
 const (
 	Ext      = ".loc"
 	pathsExt = ".paths"
+	longExt  = ".long"
 )
 
 // Open reads the run whose files have this base name. Its tables are checked once, and stay in memory.
 func Open(base disk.Path) (*Run, error) {
-	r, err := readTables(base.WithExt(Ext))
+	r, err := OpenTables(base)
 	if err != nil || len(r.chunks) == 0 {
 		return r, err
 	}
@@ -28,7 +29,17 @@ func Open(base disk.Path) (*Run, error) {
 
 // OpenTables is Open for a run that has lost its path index. The result is only fit to
 // be merged, which makes a new index.
-func OpenTables(base disk.Path) (*Run, error) { return readTables(base.WithExt(Ext)) }
+func OpenTables(base disk.Path) (*Run, error) {
+	r, err := readTables(base.WithExt(Ext))
+	if err != nil || len(r.longSums) == 0 {
+		return r, err
+	}
+	if r.long, err = openLongPaths(base.WithExt(longExt), r.longSums); err != nil {
+		r.Release()
+		return nil, err
+	}
+	return r, nil
+}
 
 func readTables(path disk.Path) (*Run, error) {
 	memory, err := path.ReadAllUnchecked()
@@ -96,6 +107,9 @@ func (r *Run) Files(base disk.Path) []disk.Stored {
 	if r.pathIndex != nil {
 		files = append(files, disk.Stored{Path: base.WithExt(pathsExt), Checksums: r.pathIndex.Checksums()})
 	}
+	if r.long != nil {
+		files = append(files, disk.Stored{Path: base.WithExt(longExt), Checksums: r.long.checksums})
+	}
 	return files
 }
 
@@ -110,7 +124,7 @@ func (r *Run) PathsFile() *disk.File {
 // Retain adds a reference. A new run has one.
 func (r *Run) Retain() { r.refs.Add(1) }
 
-// Release drops a reference. The last one frees the run's memory, and closes its path index.
+// Release drops a reference. The last one frees the run's memory, and closes its files.
 func (r *Run) Release() {
 	if r.refs.Add(-1) != 0 {
 		return
@@ -118,5 +132,6 @@ func (r *Run) Release() {
 	if r.pathIndex != nil {
 		r.pathIndex.Release()
 	}
+	r.long.close()
 	r.memory.Free()
 }

@@ -99,11 +99,19 @@ func (t *tables) sections() []section {
 	}
 }
 
+// storedSections are those that the file has. Few have the checksums of long paths.
+func (t *tables) storedSections() []section {
+	if len(t.longSums) == 0 {
+		return t.sections()
+	}
+	return append(t.sections(), rows[byte]{&t.longSums})
+}
+
 // pieces returns the file's bytes, without copying the tables.
 func (t *tables) pieces() [][]byte {
 	var padding [align]byte
 	pieces := [][]byte{[]byte(magic)}
-	for _, s := range t.sections() {
+	for _, s := range t.storedSections() {
 		data := s.bytes()
 		pieces = append(pieces, binary.LittleEndian.AppendUint64(nil, uint64(len(data))), data, padding[:-len(data)&(align-1)])
 	}
@@ -140,7 +148,10 @@ func parse(data []byte) (*Run, error) {
 		return nil, damaged("not a location file of a version that this release reads")
 	}
 	rest := data[len(magic):]
-	for i, s := range sections {
+	for i, s := range append(sections, rows[byte]{&r.longSums}) {
+		if i == len(sections) && len(rest) == checksumLen {
+			break
+		}
 		if len(rest) < 8 {
 			return nil, damaged("section %d is missing", i)
 		}

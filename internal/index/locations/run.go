@@ -25,6 +25,7 @@ type Run struct {
 	summary   summary
 	languages []string
 	pathIndex *segment.Segment // nil if there are few paths
+	long      *longPaths       // nil if all paths are in the tables
 	stamp     uint64
 	// earlierVersion is that of a run which an earlier release wrote, or 0.
 	earlierVersion int
@@ -57,6 +58,7 @@ type tables struct {
 	postings   []uint32
 	names      []byte                // of languages, each followed by a newline
 	attributes []linguist.Attributes // each value that a group has; the first is zero
+	longSums   []byte                // the checksums of the pages of the file of long paths
 }
 
 type summary struct {
@@ -77,7 +79,7 @@ type blobRow struct {
 type groupRow struct {
 	pathLow    uint32 // the path's offset, with pathHigh
 	pathHigh   uint8
-	_          uint8
+	isLong     uint8 // 1 if the table of paths has only its place in the file of long paths
 	language   uint16
 	firstEvent uint32
 	blob       uint32
@@ -101,12 +103,13 @@ func (r *Run) Len() int { return len(r.events) }
 // Blobs counts the distinct blobs.
 func (r *Run) Blobs() int { return len(r.blobs) - 1 }
 
-// Size is the bytes that the run takes, with its path index.
+// Size is the bytes of the run's files.
 func (r *Run) Size() int64 {
-	if r.pathIndex == nil {
-		return int64(len(r.data))
+	size := int64(len(r.data)) + r.long.size()
+	if r.pathIndex != nil {
+		size += r.pathIndex.Size()
 	}
-	return int64(len(r.data)) + r.pathIndex.Size()
+	return size
 }
 
 // SetStamp gives every event one epoch, so that a run can be built before its push is
@@ -253,12 +256,28 @@ func (e Ref) Language() string { return e.run.languages[e.group().language] }
 // Tier returns the location's tier.
 func (e Ref) Tier() uint8 { return e.group().flags.Tier(e.Word()) }
 
-// Path returns the run's own bytes, which last until it is released.
+// Path may return the run's own bytes, which last until it is released.
 func (e Ref) Path() []byte { return e.run.path(e.row().group) }
 
 func (r *Run) path(group uint32) []byte {
+	if r.groups[group].isLong != 0 {
+		return r.long.read(r.storedPath(group), nil)
+	}
+	return r.storedPath(group)
+}
+
+// storedPath returns what the table of paths has for a group.
+func (r *Run) storedPath(group uint32) []byte {
 	end := r.groups[group+1].pathStart()
 	return r.paths[r.groups[group].pathStart():end:end]
+}
+
+// compareWith compares a key with a group's.
+func (r *Run) compareWith(key groupKey, group uint32) int {
+	if r.groups[group].isLong != 0 {
+		return r.compareWithLong(key, group)
+	}
+	return key.compare(r.groupKey(group))
 }
 
 // Attributes returns those that the location's push gave.

@@ -79,8 +79,21 @@ func (s Span) after(key groupKey, repo uint32) uint32 {
 // seekGroup returns the first group at or after a key.
 func (s Span) seekGroup(key groupKey) (group uint32, found bool) {
 	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
-	i, found := sort.Find(int(last-first+1), func(i int) int { return key.compare(s.run.groupKey(first + uint32(i))) })
+	i, found := sort.Find(int(last-first+1), func(i int) int { return s.run.compareWith(key, first+uint32(i)) })
 	return first + uint32(i), found
+}
+
+// around returns some groups of the span, before which all are less than a key, and after which all are greater.
+// It reads few paths if the key is near the span's start.
+func (s Span) around(key groupKey) Span {
+	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
+	step := uint32(1)
+	for first+step < last && s.run.compareWith(key, first+step) > 0 {
+		first += step
+		step *= 2
+	}
+	s.first, s.end = s.run.groups[first].firstEvent, s.run.groups[min(first+step, last)+1].firstEvent
+	return s
 }
 
 // Class returns the blob's class at a path with these attributes, if any run knows it.

@@ -12,8 +12,8 @@ func (s *Segment) fail(format string, args ...any) {
 	panic(damage{s.path.Damaged(format, args...)})
 }
 
-// must takes the error of a read.
-func (s *Segment) must(err error) {
+// Must takes the error of a read that is made inside Guard.
+func Must(err error) {
 	if err != nil {
 		panic(damage{err})
 	}

@@ -87,7 +87,7 @@ func (s *Segment) load(from, to uint64) []byte {
 		return s.data[from:to]
 	}
 	memory, err := s.file.Load(int64(from), int64(to-from))
-	s.must(err)
+	Must(err)
 	s.loaded = append(s.loaded, memory)
 	return memory.Bytes
 }

@@ -16,7 +16,7 @@ func (s *Segment) fill(dst []byte, at uint64, likely disk.Span) {
 		copy(dst, s.view(at, uint64(len(dst))))
 		return
 	}
-	s.must(s.file.Read(dst, int64(at), likely, s.meter))
+	Must(s.file.Read(dst, int64(at), likely, s.meter))
 }
 
 // view returns size bytes at an offset, with disk.Slack spare capacity. It is for a segment in
@@ -24,7 +24,7 @@ func (s *Segment) fill(dst []byte, at uint64, likely disk.Span) {
 func (s *Segment) view(at, size uint64) []byte {
 	if s.scan != nil {
 		data, err := s.scan.Bytes(int64(at), int64(size))
-		s.must(err)
+		Must(err)
 		return data
 	}
 	if at > s.sums || size > s.sums-at {

@@ -87,6 +87,7 @@ type change struct {
 
 	contents []content
 	runs     []run // nil if the version stays
+	sights   *scan.Sights
 }
 
 func (c *change) prepare() error {
@@ -115,7 +116,11 @@ func (c *change) prepare() error {
 		}
 	}
 	c.runs = slices.Concat(c.current.runs, c.added)
-	return c.mergeNewest()
+	if err := c.mergeNewest(); err != nil {
+		return err
+	}
+	c.sights = c.nextSights(c.contents, c.runs)
+	return nil
 }
 
 // changeAccess gives each live location of a repository an event with its new Word,
@@ -249,7 +254,7 @@ func (c *change) commit() {
 		for _, r := range c.added {
 			c.pushed.Add(r.Size())
 		}
-		c.install(c.contents, c.runs, func() {
+		c.installWith(c.sights, c.contents, c.runs, func() {
 			c.advance(c.step)
 			if horizon := c.table.Horizon(); horizon > c.step.Epoch {
 				c.progress.Floor = max(c.progress.Floor, horizon)

@@ -71,7 +71,7 @@ func (h *history) upkeep() (savedEpoch uint64, err error) {
 
 func TestAPowerCutAtAnyStepLeavesTheLastSaveOrALaterOne(t *testing.T) {
 	skipIfShort(t)
-	for seed := range uint64(4) {
+	for _, seed := range seeds(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h, fs := oneShardHistory(t, seed), disktest.New()
@@ -110,7 +110,7 @@ func skipIfShort(t *testing.T) {
 
 func TestFailedWritesLoseNothing(t *testing.T) {
 	skipIfShort(t)
-	for seed := range uint64(4) {
+	for _, seed := range seeds(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h, fs := oneShardHistory(t, seed), disktest.New()

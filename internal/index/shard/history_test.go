@@ -28,7 +28,7 @@ var histories = flag.Uint64("histories", 12, "how many random histories to check
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
 	count, moves := unlessShort(*histories, 3), unlessShort(150, 40)
-	for seed := range count {
+	for _, seed := range seeds(count) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)
@@ -40,6 +40,20 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// From unusualSeed on, histories also have long paths, and repositories that are opening or withheld.
+const unusualSeed = 1000
+
+// seeds returns so many ordinary ones, and a third as many unusual ones.
+func seeds(count uint64) (all []uint64) {
+	for seed := range count {
+		all = append(all, seed)
+	}
+	for seed := range count / 3 {
+		all = append(all, unusualSeed+seed)
+	}
+	return all
+}
+
 // history makes random moves in a world.
 type history struct {
 	*world
@@ -47,6 +61,7 @@ type history struct {
 	repos       []uint32
 	lastRepo    uint32
 	publicOneIn int
+	unusual     bool
 	pool        []string // contents to use again
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
@@ -60,7 +75,7 @@ func newHistory(t testing.TB, seed uint64) *history {
 		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
 		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, reuseEpochs: map[*testPush]uint64{},
 	}
-	h.attributes = h.someAttributes
+	h.attributes, h.unusual = h.someAttributes, seed >= unusualSeed
 	return h
 }
 
@@ -96,7 +111,11 @@ func (h *history) inSomeCase(word string) string {
 }
 
 func (h *history) path() string {
-	return pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
+	var folders string
+	if h.unusual {
+		folders = strings.Repeat("deep/", pick(h.Rand, 0, 0, 49, 50, 60, 800))
+	}
+	return folders + pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
 		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, "", "", "", "", "-beta") + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js", ".GO", ".j\u017f", ".go/x")
 }
 
@@ -104,6 +123,9 @@ func (h *history) newWord() uint32 {
 	w := access.Private(1 + h.Uint32N(5))
 	if h.IntN(h.publicOneIn) == 0 {
 		w = access.Public(1+h.Uint32N(3), pick[uint32](h.Rand, 0, 0, 5, 10, 100, 1000, 50_000))
+	}
+	if h.unusual && h.IntN(4) == 0 {
+		w = access.Opening(1 + h.Uint32N(5))
 	}
 	return uint32(w.With(h.IntN(4) == 0, h.IntN(6) == 0))
 }
@@ -272,7 +294,21 @@ func (h *history) ask() {
 	}
 	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
 	req.View.ByTierOnly = h.IntN(10) == 0
+	if h.unusual {
+		req.View.Withheld = h.withheldFrom(run.Ranker, e)
+	}
 	h.check(req, run)
+}
+
+// withheldFrom returns each opening repository whose list a caller lacks, as the catalog does, and a few others.
+func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32) {
+	for repo := uint32(1); repo <= h.lastRepo; repo++ {
+		word := h.table.Word(repo, epoch)
+		if word.IsOpening() && !who.CanRead(access.Private(word.List())) || h.IntN(10) == 0 {
+			repos = append(repos, repo)
+		}
+	}
+	return repos
 }
 
 func (h *history) checkDigests() {

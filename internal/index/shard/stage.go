@@ -352,8 +352,12 @@ func buildSegment(ctx context.Context, file disk.Path, docs []segment.Doc) (*seg
 }
 
 func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, error) {
-	const bytesPerEvent = 200 // with its path and indexes
-	at := s.newPlace(len(events)*bytesPerEvent > maxRunInMemory)
+	const bytesPerEvent, usualPath = 200, 60 // The first has such a path, and the indexes.
+	size := len(events) * bytesPerEvent
+	for i := range events {
+		size += max(0, len(events[i].Path)-usualPath)
+	}
+	at := s.newPlace(size > maxRunInMemory)
 	r, err := locations.Build(ctx, at.target(""), events)
 	if err != nil {
 		return run{}, err

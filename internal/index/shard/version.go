@@ -237,13 +237,24 @@ func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 // install makes a new current version, and runs also, if set, at the same instant.
 // Large new parts should come with sights that were prepared for them. The caller holds write.
 func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*scan.Sights) {
+	s.installWith(s.nextSights(contents, runs, prepared...), contents, runs, also)
+}
+
+// nextSights is the part of install that may read from disk, and so must be inside a Guard. It changes nothing.
+func (s *Shard) nextSights(contents []content, runs []run, prepared ...*scan.Sights) *scan.Sights {
+	if s.current.sights != nil {
+		prepared = append(prepared, s.current.sights)
+	}
+	if len(prepared) == 0 {
+		return nil
+	}
+	return scan.NewSights(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
+}
+
+// installWith is the rest of install.
+func (s *Shard) installWith(sights *scan.Sights, contents []content, runs []run, also func()) {
 	old, next := s.current, newVersion(contents, runs)
-	if old.sights != nil {
-		prepared = append(prepared, old.sights)
-	}
-	if len(prepared) > 0 {
-		next.sights = scan.NewSights(next.searchable, next.stack, s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
-	}
+	next.sights = sights
 	for p := range next.parts() {
 		p.hold()
 	}

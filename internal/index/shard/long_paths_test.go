@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
+)
+
+const longPathCount, longPathLen = 300, 4000
+
+func longPath(n int) string { return fmt.Sprintf("%s/f%04d.go", strings.Repeat("d", longPathLen-9), n) }
+
+// withLongPaths returns a world whose one run has them beside ordinary paths.
+func withLongPaths(t *testing.T) *world {
+	w, files := newWorld(t, 1), numbered(50, "beta")
+	for n := range longPathCount {
+		files[longPath(n)] = "alpha\n"
+	}
+	w.push(1, files)
+	w.settle(w.shards[0])
+	return w
+}
+
+func fileOf(t *testing.T, dir, pattern string) string {
+	names, err := filepath.Glob(filepath.Join(dir, pattern))
+	require.NoError(t, err)
+	require.Len(t, names, 1)
+	return names[0]
+}
+
+// A run's tables are all of it that stays in memory.
+func TestLongPathsStayOutOfARunsTables(t *testing.T) {
+	t.Parallel()
+	w := withLongPaths(t)
+	w.setWord(1, access.Private(1))
+	w.push(1, map[string]string{longPath(7): deleted})
+	w.expire()
+	w.settle(w.shards[0])
+	dir := w.checkpoint(w.shards[0])
+	tables, err := os.Stat(fileOf(t, dir, "*.loc"))
+	require.NoError(t, err)
+	require.Less(t, tables.Size(), int64(longPathCount*longPathLen/10))
+
+	w.shards[0] = w.open(dir)
+	require.Len(t, w.find("alpha", member(1)), longPathCount-1)
+	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:/f000[78]/", member(1)))
+}
+
+func TestTheFilesOfManyRepositoriesDoNotAddUpInMemory(t *testing.T) {
+	knownbug.Expect(t, "a shard process keeps a row for each stored file in memory, and nothing limits their number")
+	w := newWorld(t, 1)
+	tablesAfter := func(repos uint32) int64 {
+		for repo := range repos {
+			w.push(1+repo, numbered(2000, "alpha"))
+		}
+		w.settle(w.shards[0])
+		tables, err := os.Stat(fileOf(t, w.checkpoint(w.shards[0]), "*.loc"))
+		require.NoError(t, err)
+		return tables.Size()
+	}
+	require.Greater(t, 2*tablesAfter(1), tablesAfter(10))
+}
+
+func TestABadLongPathIsDamage(t *testing.T) {
+	t.Parallel()
+	uses := map[string]func(w *world) error{
+		"a search": func(w *world) error {
+			_, err := scan.Search(t.Context(), w.shards, all(w.now(`path:/\d\.x/`)), admin)
+			return err
+		},
+		"a scrub": func(w *world) error { return w.shards[0].Scrub(t.Context(), nil) },
+		"a push to that path": func(w *world) error {
+			p := w.newPush(1, map[string]string{longPath(longPathCount / 2): deleted})
+			w.stage(p, p.ops)
+			u := &wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}}
+			w.append(u)
+			return w.shards[0].Apply(stepOf(u, 0))
+		},
+	}
+	for name, use := range uses {
+		t.Run(name, func(t *testing.T) {
+			w := withLongPaths(t)
+			dir := w.checkpoint(w.shards[0])
+			// Opening reads every path, so the cache must be too small to keep them.
+			uncached := &disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(disk.PageSize)}
+			s, err := OpenAt(uncached.Path(dir), w.table)
+			require.NoError(t, err)
+			defer s.Close()
+			w.shards[0] = s
+			file := fileOf(t, dir, "*.long")
+			require.NoError(t, os.WriteFile(file, make([]byte, longPathCount*longPathLen), 0o600))
+			require.ErrorIs(t, use(w), ErrDamaged)
+		})
+	}
+}
+
+func TestARunThatHasLostItsLongPathsIsLost(t *testing.T) {
+	t.Parallel()
+	w := withLongPaths(t)
+	dir := w.checkpoint(w.shards[0])
+	require.NoError(t, os.Truncate(fileOf(t, dir, "*.long"), longPathLen))
+	_, err := Open(dir, w.table)
+	require.ErrorIs(t, err, ErrDamaged)
+	_, loss := w.salvageWithout(dir, ".long", nil)
+	require.True(t, loss.Locations)
+}
+
+func TestARunThatHasLostOnlyItsPathIndexKeepsItsLongPaths(t *testing.T) {
+	t.Parallel()
+	w := withLongPaths(t)
+	salvaged, loss := w.salvageWithout(w.checkpoint(w.shards[0]), ".paths", nil)
+	require.False(t, loss.Locations)
+	w.shards[0] = salvaged
+	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:f0008", admin))
+}
