@@ -23,7 +23,7 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 func useNewestFormat(h *history) {
 	const marker = 7
 	second := uint64(time.Second.Microseconds())
-	h.write(&wire.Batch{StoreMarker: &wire.StoreMarker{Id: marker, Copies: []string{h.newObject("marker")}}, ElapsedUs: second, Deaf: true})
+	h.write(&wire.Batch{StoreMarker: &wire.StoreMarker{Id: marker, Copies: []string{h.newObject("marker")}, Stamps: []int64{1}}, ElapsedUs: second, Deaf: true})
 	h.write(&wire.Batch{Ailing: true, Archived: h.newObject("archive")})
 
 	// An owner whose id is freed, and a 404.
@@ -60,6 +60,15 @@ func useNewestFormat(h *history) {
 		h.publish(h.pushBundle(name, &wire.Commit{Id: "c2"}).Seq)
 	}
 	h.publish(h.pushBundle("four/healed", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
+
+	// A repository that is made public while a push is pending, and a process that joins a drained machine.
+	h.write(&wire.Batch{}, setReaders("four/opening", "user:gil"))
+	h.publish(h.push("four/opening", "c1", 0))
+	h.push("four/opening", "c2", 0)
+	h.write(&wire.Batch{}, setPublic("four/opening"))
+	h.write(&wire.Batch{Nodes: []*wire.Node{{Name: "first", Machine: "four"}}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: "four", Draining: true}}})
+	h.write(&wire.Batch{Nodes: []*wire.Node{{Name: "second", Machine: "four"}}})
 
 	// A report of an entry that the log does have changes nothing.
 	report := &wire.ReportLostEntry{Epoch: h.Meta().Epoch, Hash: shortHash(h.Meta()), Writer: archive.WriterOf(h.Meta().Leader)}

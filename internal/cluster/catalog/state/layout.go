@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -45,10 +47,10 @@ func (t *txn) changeLayout() {
 func (t *txn) place() {
 	b := t.batch
 	for _, node := range b.Nodes {
-		// Only a Drain command changes that flag.
-		known := &wire.Node{}
-		t.get(nodeKey(node.Name), known)
-		node.Draining = known.Draining && known.Machine == node.Machine
+		// Only a Drain command changes that flag. Before format 4, a machine's new processes didn't take it over.
+		node.Draining = slices.ContainsFunc(t.layout.Nodes, func(known *wire.Node) bool {
+			return known.Draining && known.Machine == node.Machine && (t.since(4) || known.Name == node.Name)
+		})
 		t.put(nodeKey(node.Name), node)
 	}
 	for _, placement := range b.Placements {

@@ -26,15 +26,17 @@ type published struct {
 	since time.Time
 	// ageUs is the log's age at its acceptance.
 	ageUs uint64
-	// before is the epoch that published the repository's push before it, or 0 if the horizon has passed that.
+	// before is the epoch that published a client's push to the repository before it, or 0 if the horizon has passed that.
 	before uint64
+	// refill says that a gateway made it, so a snapshot that lacks it is at the same commit.
+	refill bool
 }
 
 // pushes indexes the rows of recent pushes.
 type pushes struct {
 	backlog
 	bySeq map[uint64]*Pending
-	// lastPublished holds, by repository, the epoch of its last entry in published.
+	// lastPublished holds, by repository, the epoch of its last entry in published that is no refill.
 	lastPublished map[uint32]uint64
 }
 
@@ -105,7 +107,9 @@ func (p *backlog) publishedAfter(epoch uint64) []published {
 
 // notePublished is called in the order of publication.
 func (p *pushes) notePublished(push published) {
-	push.before, p.lastPublished[push.repo] = p.lastPublished[push.repo], push.epoch
+	if !push.refill {
+		push.before, p.lastPublished[push.repo] = p.lastPublished[push.repo], push.epoch
+	}
 	p.published = append(p.published, push)
 }
 
@@ -129,7 +133,7 @@ func (s *State) loadPushes(r *rows) {
 		if row.PublishedEpoch == 0 {
 			s.pushes.add(r, row, since)
 		} else {
-			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since, ageUs: row.AcceptedAgeUs})
+			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since, ageUs: row.AcceptedAgeUs, refill: row.Push.Refill})
 		}
 	}
 	slices.SortStableFunc(done, func(a, b published) int { return cmp.Compare(a.epoch, b.epoch) })
@@ -327,10 +331,10 @@ func (t *txn) dropPending(repo *wire.Repo) {
 
 // keepForLag remembers a settled push for the snapshots before this epoch, which lack it.
 func (t *txn) keepForLag(push *Pending) {
-	k, repo := pushKey(push.Push.Seq), push.Push.Repo
-	t.put(k, &wire.PushRow{Push: &wire.Push{Repo: repo}, AcceptedMs: push.AcceptedMs, AcceptedAgeUs: push.AcceptedAgeUs, PublishedEpoch: t.meta.Epoch})
+	k, repo, refill := pushKey(push.Push.Seq), push.Push.Repo, push.Push.Refill
+	t.put(k, &wire.PushRow{Push: &wire.Push{Repo: repo, Refill: refill}, AcceptedMs: push.AcceptedMs, AcceptedAgeUs: push.AcceptedAgeUs, PublishedEpoch: t.meta.Epoch})
 	t.later(tableAtHorizon, choreDelete, k)
-	t.pushes.notePublished(published{repo: repo, epoch: t.meta.Epoch, since: push.Since, ageUs: push.AcceptedAgeUs})
+	t.pushes.notePublished(published{repo: repo, epoch: t.meta.Epoch, since: push.Since, ageUs: push.AcceptedAgeUs, refill: refill})
 }
 
 // settle ends a push's wait.
