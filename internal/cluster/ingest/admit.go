@@ -46,7 +46,7 @@ const (
 
 	// longLineBudget is shared by the long lines that are being parsed. Each takes its part only once all of it has arrived.
 	longLineBudget = 192 << 20
-	// uploadBudget is shared by the parts that are being compressed and stored: four or five usual bundles.
+	// uploadBudget is shared by large pushes' parts that are being compressed and stored: four or five usual bundles. Small pushes share another.
 	uploadBudget = 7 * bundleBytes
 
 	// slowAfter is how long a client may take over a chunk before its push gives memory back.
@@ -166,6 +166,7 @@ func (p *push) admitLarge(ctx context.Context, lines *lineReader) error {
 		return err
 	}
 	defer lines.releaseFirst()
+	p.out.budget = p.in.largeUploads
 	p.memory.sender, p.memory.client = lines.from.sender, admit.ClientOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()

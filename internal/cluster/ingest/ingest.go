@@ -66,7 +66,7 @@ type Ingester struct {
 	groups grouper
 	prover *storeproof.Prover
 	// The bounds on memory. See admit.go.
-	longLines, uploads                       *semaphore.Weighted
+	longLines, smallUploads, largeUploads    *semaphore.Weighted
 	places, smallWork                        *admit.Queue
 	windows, firstChunks, largeBodies, spool *admit.Queue
 	// overdraft is held by the one long line that may exceed spoolBudget.
@@ -95,7 +95,8 @@ func New(cfg Config) *Ingester {
 		decompressing: newCores(),
 		memory:        newMemoryPool(memoryBudget),
 		longLines:     semaphore.NewWeighted(longLineBudget),
-		uploads:       semaphore.NewWeighted(uploadBudget),
+		smallUploads:  semaphore.NewWeighted(uploadBudget),
+		largeUploads:  semaphore.NewWeighted(uploadBudget),
 	}
 	in.groups.store = in.store
 	in.prover = storeproof.New(cfg.Store)

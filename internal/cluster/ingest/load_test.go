@@ -231,7 +231,7 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
 	}
 	require.Empty(t, c.accepts)
-	require.True(t, c.uploads.TryAcquire(uploadBudget), "all was given back")
+	require.True(t, c.smallUploads.TryAcquire(uploadBudget) && c.largeUploads.TryAcquire(uploadBudget), "all was given back")
 }
 
 func TestATrickledPushIsRefusedAndLetsTheHorizonsGo(t *testing.T) {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -437,5 +438,17 @@ func TestPushesWhosePathsPackBadlyGoOneAtATime(t *testing.T) {
 		c.must(repoNumber(1), bulk("v", 150, 8000)...)
 		require.Equal(t, "ok", finish())
 		c.must(change("c2", "c3"), lines...)
+	})
+}
+
+func TestASmallPushDoesNotWaitForLargeOnesUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.must(full("c1"), bulk("v", shareBytes/100, 10)...)
+		require.True(t, c.largeUploads.TryAcquire(uploadBudget))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.Push(ctx, Sender{}, body(full("c2"), inline("README", "moved")), "", false)
+		require.NoError(t, err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
@@ -64,7 +65,9 @@ type output struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	uploads errgroup.Group
-	begun   time.Time
+	// budget is that of small pushes' uploads, until the push proves large.
+	budget *semaphore.Weighted
+	begun  time.Time
 
 	open    *part
 	opened  time.Time
@@ -75,7 +78,7 @@ type output struct {
 }
 
 func (in *Ingester) newOutput(ctx context.Context, before *wire.GetRepoResponse) *output {
-	o := &output{in: in, begun: time.Now(), opened: time.Now(), open: &part{before: before}}
+	o := &output{in: in, budget: in.smallUploads, begun: time.Now(), opened: time.Now(), open: &part{before: before}}
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	o.uploads.SetLimit(uploadsPerPush)
 	return o
@@ -154,11 +157,11 @@ func (o *output) upload() error {
 		return api.Errorf(api.CodeTooLarge, splitHint, "a push may bring at most %d GiB of new content", limits.PushBytes>>30)
 	}
 	weight := int64(min(sealed.memory(), uploadBudget))
-	if o.in.uploads.Acquire(o.ctx, weight) != nil {
+	if o.budget.Acquire(o.ctx, weight) != nil {
 		return context.Cause(o.ctx)
 	}
 	o.uploads.Go(func() error {
-		defer o.in.uploads.Release(weight)
+		defer o.budget.Release(weight)
 		err := o.in.store(o.ctx, []*part{sealed})
 		if err != nil {
 			o.cancel(err)
