@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -344,5 +345,29 @@ func TestARestoreFromS3KeepsWhatIsGoodOfABadBundle(t *testing.T) {
 		kept, err := restored.Get(t.Context(), object, 0, -1)
 		require.NoError(t, err)
 		require.Equal(t, spoilt, kept)
+	})
+}
+
+func TestABadSliceThatNoShardNeedsStopsNoBackupFromS3(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		builder := bundle.NewBuilder(4)
+		for _, id := range [][]byte{make([]byte, len(blob.ID{})), bytes.Repeat([]byte{0xff}, len(blob.ID{}))} { // The first shard's, and the last's.
+			builder.AddOp(&wire.Op{Blob: id, Path: []byte("a")})
+		}
+		data, ref := builder.Encode()
+		data[len(data)-1] ^= 1
+		begin := c.begin(admin, 0)
+		object, err := c.store.Put(t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
+		require.NoError(t, err)
+		c.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+			Name: "o/a", Commit: &wire.Commit{Id: "1"}, Bundles: []*wire.BundleRef{{Object: object, Salt: ref.Salt}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
+		}}})
+		time.Sleep(3 * time.Second)
+
+		backup := memstore.New()
+		_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: checkingStore{c.store, object}, To: backup, Work: t.TempDir()})
+		require.NoError(t, err)
+		require.Contains(t, backup.Names(), object)
 	})
 }

@@ -118,7 +118,7 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 func (r *replica) copyRuns(ctx context.Context, p *treePack) (data []byte, moved []*wire.Run, err error) {
 	checked := map[*wire.Run][]byte{}
 	for object := range p.live {
-		old, err := objstore.Read(ctx, r.Store, object, 0, -1)
+		old, err := objstore.ReadUnchecked(ctx, r.Store, object)
 		if err != nil && !archive.IsObjectsFault(ctx, r.Store, r.state.Meta().StoreMarker, err) {
 			return nil, nil, err
 		}

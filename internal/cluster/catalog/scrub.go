@@ -236,7 +236,7 @@ func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 	}
 	var suspects []uint32
 	bad, err := s.checkObject(ctx, scrub.Tree, name, func() error {
-		data, unread := s.Store.Get(ctx, name, 0, -1)
+		data, unread := objstore.ReadUnchecked(ctx, s.Store, name)
 		var failure error
 		suspects = nil
 		for repo, own := range runs {
@@ -281,7 +281,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 	why := &wire.RenewCheckpoints{}
 	var awaited bool
 	bad, err := s.checkObject(ctx, scrub.Bundle, name, func() error {
-		data, failure := s.Store.Get(ctx, name, 0, -1)
+		data, failure := objstore.ReadUnchecked(ctx, s.Store, name)
 		why.Shards = nil
 		if failure == nil {
 			why.Shards, failure = bundle.Check(data, salt)

@@ -7,6 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (k *keptBundles) list(ctx context.Context, ref *wire.BundleRef) []blob.ID {
 		return known.blobs
 	}
 	found := listing{round: k.round}
-	if data, err := k.store.Get(ctx, ref.Object, 0, -1); err == nil {
+	if data, err := objstore.ReadUnchecked(ctx, k.store, ref.Object); err == nil {
 		_, damage := bundle.Check(data, frame.Salt(ref.Salt))
 		found.whole = damage == nil
 		for stored := range bundle.Blobs(data, ref, func(uint32) bool { return true }) {

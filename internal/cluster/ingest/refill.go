@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -167,7 +168,7 @@ func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.I
 	for _, id := range ids {
 		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
 	}
-	data, err := r.in.cfg.Store.Get(ctx, ref.Object, 0, -1)
+	data, err := objstore.ReadUnchecked(ctx, r.in.cfg.Store, ref.Object)
 	if err != nil {
 		r.kept.forget(ref)
 		return err

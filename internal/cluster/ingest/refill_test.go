@@ -10,6 +10,8 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -129,4 +131,22 @@ func TestRefillsThatFailDoNotDownloadTheKeptBundlesAgain(t *testing.T) {
 	store.failing = ""
 	require.NoError(t, d.refill(t))
 	require.Equal(t, c.entriesOf(t, c.accepts[1].Commit), c.entriesOf(t, d.accept.Commit))
+}
+
+// checkingStore withholds bundles unless they are read in ranges, as S3 does with one that has a bad bit anywhere.
+type checkingStore struct{ objstore.Store }
+
+func (s checkingStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if _, kind, _, _ := objstore.ParseName(name); kind == "bundle" && offset == 0 && length == -1 {
+		return nil, frame.ErrDamaged
+	}
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+func TestARefillOnS3UsesTheGoodSlicesOfABadBundle(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("plain", "a"))
+	c.cfg.Store = checkingStore{c.cfg.Store}
+	d := &damagedCluster{cluster: c, lacksContent: true, bundles: c.accepts[0].Bundles, kept: newKeptBundles(c.cfg.Store)}
+	require.NoError(t, d.refill(t))
 }

@@ -41,7 +41,7 @@ func (c *copier) remains(ctx context.Context, name string) ([]byte, error) {
 	if first := c.lacking[name]; errors.Is(first, objstore.ErrNotFound) || errors.Is(first, objstore.ErrUnread) {
 		return nil, nil
 	}
-	data, err := c.From.Get(ctx, name, 0, -1)
+	data, err := objstore.ReadUnchecked(ctx, c.From, name)
 	if unusable(err) {
 		return nil, nil
 	}

@@ -17,8 +17,13 @@ import (
 // ErrUnread means that the store gave no verdict on an object: it is down, or fails for this one alone, as Garage does for a bad block.
 var ErrUnread = errors.New("the object store didn't give it")
 
+// Getter is the part of a Store that reads.
+type Getter interface {
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+}
+
 // Read is Get, and marks with ErrUnread each failure that is neither damage nor the end of ctx.
-func Read(ctx context.Context, store Store, name string, offset, length int64) ([]byte, error) {
+func Read(ctx context.Context, store Getter, name string, offset, length int64) ([]byte, error) {
 	data, err := store.Get(ctx, name, offset, length)
 	if err == nil || IsDamage(err) || ctx.Err() != nil {
 		return data, err
@@ -28,7 +33,7 @@ func Read(ctx context.Context, store Store, name string, offset, length int64) (
 
 // ReadUnchecked is Read of a whole object, for a caller who checks its bytes. S3 withholds all of an object
 // that fails its checksum, but can't check a range, so such an object is read as two.
-func ReadUnchecked(ctx context.Context, store Store, name string) ([]byte, error) {
+func ReadUnchecked(ctx context.Context, store Getter, name string) ([]byte, error) {
 	data, err := Read(ctx, store, name, 0, -1)
 	if !errors.Is(err, frame.ErrDamaged) {
 		return data, err
