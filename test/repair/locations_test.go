@@ -4,6 +4,7 @@ package repair
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,22 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
+
+func TestLongPathsComeBackFromACheckpointOrElseFromTrees(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := world{"o/deep": files("deep", 300, 0)}
+	for i := range w["o/deep"] {
+		w["o/deep"][i].Path = strings.Repeat("folder/", 550) + w["o/deep"][i].Path
+	}
+	c.pushFull("o/deep", "1", w["o/deep"])
+	c.settleCheckpoints()
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w)
+
+	c.flip(c.copies(c.firstShardFiles(".long")...)...)
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w)
+}
 
 func TestLostLocationsAreRebuiltFromTreesThatHaveMovedOn(t *testing.T) {
 	c := start(t, 1, 2, often)
