@@ -392,7 +392,9 @@ type SearchRequest struct {
 	// The shards that begin after a later key than the others.
 	Resume map[uint32][]byte `protobuf:"bytes,21,rep,name=resume,proto3" json:"resume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Stop, as the clock would, once the work that isn't charged passes cost.Brief.
-	Brief         bool `protobuf:"varint,22,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,22,opt,name=brief,proto3" json:"brief,omitempty"`
+	// If not zero, the share of all blobs that are looked at. So the same work reaches further down the order, and misses hits.
+	Rate          float64 `protobuf:"fixed64,23,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *SearchRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *SearchRequest) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
 }
 
 // Scans is a process's answer to a SearchRequest. No two of its scans have a shard in common.
@@ -2612,7 +2621,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\x92\x04\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xa6\x04\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -2631,7 +2640,8 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"further_us\x18\x14 \x01(\x04R\tfurtherUs\x127\n" +
 	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x12\x14\n" +
-	"\x05brief\x18\x16 \x01(\bR\x05brief\x1a9\n" +
+	"\x05brief\x18\x16 \x01(\bR\x05brief\x12\x12\n" +
+	"\x04rate\x18\x17 \x01(\x01R\x04rate\x1a9\n" +
 	"\vResumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"m\n" +

@@ -344,6 +344,14 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Rate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Rate))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.Brief {
 		i--
 		if m.Brief {
@@ -2620,6 +2628,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.Brief {
 		n += 3
 	}
+	if m.Rate != 0 {
+		n += 10
+	}
 	if m.InlineBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InlineBytes))
 	}
@@ -4665,6 +4676,17 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Brief = bool(v != 0)
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Rate = float64(math.Float64frombits(v))
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InlineBytes", wireType)

@@ -78,6 +78,13 @@ func (p Progress) trial(limit time.Duration) time.Duration {
 	return scale(limit, min(longestTrial, max(leastTrial, optimistic(p.Hits)/float64(max(1, p.Wanted-p.Hits)))))
 }
 
+// Proof returns the work after which a page that looks too costly is refused.
+func (p Progress) Proof(limit time.Duration) time.Duration {
+	// The shards that were asked must get as far in the order as all would, in a part of the limit.
+	depth := scale(limit, surelyAnswered*float64(p.Asked)/float64(max(1, p.Shards)))
+	return max(p.trial(limit), depth)
+}
+
 // Decide says whether the page is too costly, and if it isn't yet, how much more to spend before deciding again.
 func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bool) {
 	// A search that has nearly finished may go a little over.
@@ -91,9 +98,7 @@ func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bo
 	if p.LeastToEnd() <= room && p.Spent < limit {
 		return max(min(longest, room), Allowance), false
 	}
-	// The shards that were asked must get as far in the order as all would, in a part of the limit.
-	depth := scale(limit, surelyAnswered*float64(p.Asked)/float64(max(1, p.Shards)))
-	proof := max(p.trial(limit), depth)
+	proof := p.Proof(limit)
 	if p.Spent >= proof {
 		return 0, true
 	}

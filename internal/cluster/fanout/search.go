@@ -90,7 +90,7 @@ func Quota(limit uint32, part, all int) uint32 {
 func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
 	part := &wire.SearchRequest{
 		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
-		After: req.After, Until: req.Until, Unranked: req.Unranked,
+		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs, Brief: req.Brief,
 		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), len(req.Shards)),
 		Detail: req.Detail, CountOversized: req.CountOversized,

@@ -241,13 +241,15 @@ type fruitless struct {
 	uncharged time.Duration
 	// slowness is how many times its count the work takes.
 	slowness time.Duration
-	// hitsFollow says that most files match, but none of those that the scans reach in order of rank.
-	hitsFollow bool
-	rounds     []*wire.SearchRequest
+	// Each shard has so many hits, evenly between two points of its work. There are none before or after.
+	hits             int
+	hitsFrom, hitsTo time.Duration
+	each             time.Duration
+	rounds           []*wire.SearchRequest
 }
 
 func newFruitless(shards uint32, each time.Duration, down ...uint32) *fruitless {
-	f := &fruitless{world: newWorld(shards, 0), left: map[uint32]time.Duration{}, slowness: 1}
+	f := &fruitless{world: newWorld(shards, 0), left: map[uint32]time.Duration{}, slowness: 1, each: each}
 	for shard := range shards {
 		f.left[shard] = each
 	}
@@ -273,9 +275,9 @@ func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout
 		}
 		work.MatchSteps = uint64(done)
 		scan := &wire.SearchResponse{Answered: []uint32{shard}, Work: work, OutOfBudget: f.left[shard] > done}
-		if !req.Unranked {
+		if req.Rate == 0 {
 			f.left[shard] -= done
-		} else if f.hitsFollow {
+		} else if f.sampleHasHit(req, shard, done) {
 			scan.Hits = []*wire.Hit{{}}
 		}
 		found.Answered, found.Scans, took = append(found.Answered, shard), append(found.Scans, scan), max(took, done*f.slowness)
@@ -285,11 +287,20 @@ func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout
 	return found
 }
 
+// sampleHasHit reports whether a scan that looks at some files, and does so much work, can expect a hit.
+func (f *fruitless) sampleHasHit(req *wire.SearchRequest, shard uint32, done time.Duration) bool {
+	reached := f.each - f.left[shard] + time.Duration(float64(done)/req.Rate)
+	passed := float64(min(reached, f.hitsTo)-f.hitsFrom) / float64(max(1, f.hitsTo-f.hitsFrom))
+	return passed*float64(f.hits)*req.Rate >= 1
+}
+
 // ask has a share of one core, and so a limit of one second.
-func (f *fruitless) ask(t *testing.T) (*api.SearchResponse, error) {
+func (f *fruitless) ask(t *testing.T) (*api.SearchResponse, error) { return f.askFor(t, 50) }
+
+func (f *fruitless) askFor(t *testing.T, limit int) (*api.SearchResponse, error) {
 	queue := admit.New()
 	queue.Report(admit.Load{Cores: 2})
-	return New(Config{Catalog: f, Shards: f, Queue: queue}).Search(t.Context(), nil, &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 1000}, &blobList{})
+	return New(Config{Catalog: f, Shards: f, Queue: queue}).Search(t.Context(), nil, &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: limit, TimeoutMS: 1000}, &blobList{})
 }
 
 func TestMissingShardsAddNothingToAnEstimate(t *testing.T) {
@@ -342,13 +353,39 @@ func TestTheClockGetsNoSearchRefusedWhoseHitsRankLate(t *testing.T) {
 	for _, slowness := range []time.Duration{6, 12, 24, 48} {
 		synctest.Test(t, func(t *testing.T) {
 			shards := newFruitless(2, 20*time.Second)
-			shards.slowness, shards.hitsFollow = slowness, true
+			shards.slowness = slowness
+			shards.hits, shards.hitsFrom, shards.hitsTo = 100_000, 150*time.Millisecond, 20*time.Second
 			resp, err := shards.ask(t)
 			require.NoError(t, err, "at a %dth of the speed", slowness)
 			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons)
 			require.Less(t, 40*time.Second-shards.left[0]-shards.left[1], time.Second/3)
 		})
 	}
+}
+
+// withLateHits has just enough hits for a page, which then takes 0.3 s of the limit of 1 s.
+func withLateHits(limit int, slowness time.Duration) *fruitless {
+	shards := newFruitless(2, 20*time.Second)
+	shards.slowness = slowness
+	shards.hits, shards.hitsFrom, shards.hitsTo = limit/2+1, 145*time.Millisecond, 150*time.Millisecond
+	return shards
+}
+
+func TestTheClockGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
+	for _, slowness := range []time.Duration{6, 8, 12, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			resp, err := withLateHits(50, slowness).ask(t)
+			require.NoError(t, err, "at a %dth of the speed", slowness)
+			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons)
+		})
+	}
+}
+
+func TestTheClockGetsNoSmallPageRefusedWhoseOnlyHitsRankLate(t *testing.T) {
+	knownbug.Expect(t, "on overloaded cores, an affordable page of a few files whose only matches rank late is refused")
+	var err error
+	synctest.Test(t, func(t *testing.T) { _, err = withLateHits(1, 10).askFor(t, 1) })
+	require.NoError(t, err)
 }
 
 func TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds(t *testing.T) {

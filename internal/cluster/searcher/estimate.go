@@ -25,7 +25,9 @@ const (
 	briefRound = 25 * time.Millisecond
 	// overtime is enough for a trial on the caller's share of the cores. It is for a scan of overtimeFrom times the limit.
 	overtime, overtimeFrom = 90 * time.Millisecond, 8
-	defaultTimeout         = time.Second
+	// probeTime is for the last round before a refusal at the deadline. It is the time that was kept for lines.
+	probeTime      = wrapUp
+	defaultTimeout = time.Second
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
@@ -165,22 +167,31 @@ func (p *page) refuseIfHopeless(err error) error {
 	return err
 }
 
-// hitsAreRare reports whether an allowance finds no hit among candidates in order of id, which are a fair sample of all.
-// The files that a search reads before the clock stops it are none: the hits may begin just after them.
+// hitsAreRare reports whether a sample has no hit, of the files that the search would have read before a refusal if it had had the time.
+// The files that it did read are no such sample: the hits may begin just after them.
 func (p *page) hitsAreRare() bool {
-	var live []uint32
-	for _, s := range p.scans {
-		if s.stopped && !s.done && len(live) < sampleShards {
-			live = append(live, s.shard)
-		}
-	}
-	if len(live) == 0 || p.reserve(admit.Need{Work: cost.Allowance}) != nil {
+	stopped := slices.DeleteFunc(p.unfinished(), func(s *shardScan) bool { return !s.stopped })
+	if len(stopped) == 0 {
 		return false
 	}
-	req := &wire.SearchRequest{Shards: live, Unranked: true, Limit: 1, BudgetUs: uint64(cost.Allowance.Microseconds())}
+	probed, work := stopped[:min(len(stopped), sampleShards)], p.probeWork()
+	if p.reserve(admit.Need{Work: work}) != nil {
+		return false
+	}
+	unread := float64(p.last.Proof(p.affordable())-p.last.Spent) * float64(len(probed)) / float64(len(stopped))
+	req := p.request(probed)
+	req.Limit, req.Rate = 1, float64(work)/max(unread, float64(work))
+	req.FurtherUs, req.BudgetMs = uint64(work.Microseconds())/uint64(len(probed))+1, budgetMS(probeTime)
 	found, _, _ := p.scan(p.driver, inSample, req) // Those that have answered are a sample too.
 	hasHit := func(scan *wire.SearchResponse) bool { return len(scan.Hits) > 0 }
 	return cost.Charged(found.Work) >= cost.Allowance/2 && !slices.ContainsFunc(found.Scans, hasHit)
+}
+
+// probeWork returns what the shards are likely to do in half of probeTime, at their speed so far, and at most a brief round's.
+func (p *page) probeWork() time.Duration {
+	cores := float64(p.last.Spent) / float64(max(1, time.Since(p.began)))
+	likely := time.Duration(cores * float64(probeTime/2))
+	return max(cost.Allowance, min(likely, cost.Limit(p.Queue.Cores(), len(p.shards), briefRound)))
 }
 
 // needFor returns what a round reserves in the queue. A brief one stays in the

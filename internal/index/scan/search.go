@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -97,6 +98,9 @@ func (s *search) reportStop(at key) {
 
 // visit considers a candidate, and reports whether that filled the page.
 func (s *search) visit(e entry) (full bool) {
+	if !s.samples(e.key.id) {
+		return false
+	}
 	budgetIsUsed := s.budgetIsUsed()
 	hit := s.consider(e)
 	if hit && budgetIsUsed && s.err == nil {
@@ -109,6 +113,11 @@ func (s *search) visit(e entry) (full bool) {
 		s.settled = e.key.next()
 	}
 	return full
+}
+
+// samples picks by bytes of an id that decide neither its shard nor its place in the order.
+func (s *search) samples(id blob.ID) bool {
+	return s.req.Rate == 0 || float64(binary.BigEndian.Uint32(id[8:])) < s.req.Rate*(1<<32)
 }
 
 func (s *search) budgetIsUsed() bool { return s.budget != 0 && s.charged() >= s.budget }

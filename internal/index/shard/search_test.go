@@ -120,6 +120,24 @@ func TestRemainingCostIsNotMisledByTinyFilesThatRankFirst(t *testing.T) {
 	require.InEpsilon(t, whole, estimatedWhole(w.search(req, admin).Work), 0.3)
 }
 
+func TestASampleGoesFurtherDownTheOrderForTheSameWork(t *testing.T) {
+	w := newWorld(t, 2)
+	w.setWord(2, access.Public(1, 5000))
+	w.push(2, numbered(2000, strings.Repeat("abc ", 50)))
+	w.push(1, numbered(500, strings.Repeat("abcde ", 30)))
+	req := &wire.SearchRequest{View: w.now(`content:/[a-z]{5}/`)}
+	whole := w.search(req, admin)
+	require.Len(t, whole.Hits, 500)
+
+	req.BudgetUs = uint64(cost.Charged(whole.Work).Microseconds() / 4)
+	require.Empty(t, w.search(req, admin).Hits)
+	req.Rate = 0.2
+	sample := w.search(req, admin)
+	require.False(t, sample.OutOfBudget)
+	require.InEpsilon(t, 100, len(sample.Hits), 0.3)
+	require.Subset(t, whole.Hits, sample.Hits)
+}
+
 func estimatedWhole(work *wire.Work) time.Duration {
 	return cost.Charged(work) + time.Duration(work.RemainingUs)*time.Microsecond
 }
