@@ -181,10 +181,19 @@ func (p *page) hitsAreRare() bool {
 	unread := float64(p.last.Proof(p.affordable())-p.last.Spent) * float64(len(probed)) / float64(len(stopped))
 	req := p.request(probed)
 	req.Limit, req.Rate = 1, float64(work)/max(unread, float64(work))
-	req.FurtherUs, req.BudgetMs = uint64(work.Microseconds())/uint64(len(probed))+1, budgetMS(probeTime)
+	req.BudgetUs, req.BudgetMs = uint64(work.Microseconds())/uint64(countKeys(probed))+1, budgetMS(probeTime)
 	found, _, _ := p.scan(p.driver, inSample, req) // Those that have answered are a sample too.
 	hasHit := func(scan *wire.SearchResponse) bool { return len(scan.Hits) > 0 }
 	return cost.Charged(found.Work) >= cost.Allowance/2 && !slices.ContainsFunc(found.Scans, hasHit)
+}
+
+// countKeys counts the keys that some shards have reached. Those that one scan took share a key, and go on as one scan, with one budget.
+func countKeys(scans []*shardScan) int {
+	keys := map[string]bool{}
+	for _, s := range scans {
+		keys[string(s.after)] = true
+	}
+	return len(keys)
 }
 
 // probeWork returns what the shards are likely to do in half of probeTime, at their speed so far, and at most a brief round's.
