@@ -31,6 +31,6 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 ## What remains
 
 - A page that takes between a third of the limit and all of it is refused if its hits all come after that third.
-- So is a cheaper one whose hits are rare, if the cluster is [too busy](bug-refusals-followed-the-clock.md) to reach them in time.
+- So can a cheaper one be that lacks only a few hits, if the cluster is [too busy](bug-refusals-followed-the-clock.md) to reach them in time.
 - A sample of shards can miss a page's hits if there are no others.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.
