@@ -13,6 +13,9 @@ a copy becomes the cluster's store only at the start of a term, after the catalo
 The leader checks the marker after it has found a push's objects, and after each of its own writes. On a copy it starts again, which ends its term. Without the marker it takes no push, and stores nothing more until it has judged the store anew.
 An archive now stands in for a lost marker only if it has no gap. The note of an adoption is deleted once the new marker is logged.
 
+At first any other stamp meant a copy, and a marker that couldn't be read meant waiting. The campaign of damage overwrote one of the marker's objects and made the other fail, and pushes stopped for good.
+An object whose bytes have changed now counts as lost, and so does one that a working store fails to give.
+
 | Option | Why not |
 |---|---|
 | Let the followers vote on whose store is real | They learn of a swap a second late, and the pushes of that second are lost. With one follower or none there is no majority |
@@ -25,6 +28,6 @@ A snapshot of the whole disk keeps the ctimes. Every call then gives what the re
 Only a copy's newest objects are looked for, since all would take a listing of the whole store. So the manual says to finish a copy after the cluster has stopped.
 
 **Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
-`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…` and `TestAStoreIsMoved`.
+`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…` and `TestAStoreIsMoved`.
 
 **Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one a second. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.

@@ -173,11 +173,8 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	if err != nil {
 		return err
 	}
-	err = r.checkNotSwapped(ctx, a.marked.Load().StoreMarker)
-	if errors.Is(err, archive.ErrOtherStore) {
-		a.term = 0 // Nothing more goes to this store until it has been judged again.
-	}
-	if err != nil {
+	if err := r.checkNotSwapped(ctx, a.marked.Load().StoreMarker); err != nil {
+		a.term = 0 // Nothing more goes to this store until it has been judged and marked again.
 		return err
 	}
 	a.unlogged.Store(&name)

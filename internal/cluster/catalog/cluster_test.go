@@ -59,6 +59,8 @@ type cluster struct {
 	// unlistable makes the store fail their listings, but for the archive's, and undeletable their deletes of some names.
 	unlistable  atomic.Bool
 	undeletable sync.Map
+	// unreadable holds the names for which it fails their reads.
+	unreadable sync.Map
 	// archiveUnlistable makes it fail their listings of the archive.
 	archiveUnlistable atomic.Bool
 	// archiveListing holds up their listings of the archive.
@@ -259,15 +261,20 @@ func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64
 	return s.mounted().Put(ctx, cluster, kind, begun, data)
 }
 
+func (s memberStore) failsFor(name string) bool {
+	_, unreadable := s.m.unreadable.Load(name)
+	return unreadable || s.m.cutFromStore.Load()
+}
+
 func (s memberStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if s.m.cutFromStore.Load() {
+	if s.failsFor(name) {
 		return nil, syscall.EIO
 	}
 	return s.mounted().Get(ctx, name, offset, length)
 }
 
 func (s memberStore) Stamp(ctx context.Context, name string) (int64, error) {
-	if s.m.cutFromStore.Load() {
+	if s.failsFor(name) {
 		return 0, syscall.EIO
 	}
 	return s.mounted().Stamp(ctx, name)

@@ -67,13 +67,10 @@ func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, 
 	if meta.StoreMarker == nil || meta.LastPush == 0 {
 		return false, nil
 	}
-	err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker)
-	if err == nil || errors.Is(err, archive.ErrOtherStore) {
+	// The store has just taken a new marker, so an old one that it fails to give is lost.
+	if err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker); !errors.Is(err, archive.ErrCopy) {
 		// The snapshot horizon waits for the archive.
-		return own.Newest().Last < meta.SnapshotHorizon, nil
-	}
-	if !errors.Is(err, archive.ErrCopy) {
-		return false, err
+		return own.Newest().Last < meta.SnapshotHorizon, ctx.Err()
 	}
 	newest, err := r.newestObjects(ctx, meta)
 	if err != nil {

@@ -275,3 +275,32 @@ func TestACopyOfAnAdoptedStoreIsNotAdoptedWithIt(t *testing.T) {
 		require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
 	})
 }
+
+func TestAMarkerThatIsDamagedAlongWithTheNewestPushStopsNothing(t *testing.T) {
+	harms := map[string]func(*cluster, string){
+		"overwritten": func(c *cluster, name string) { c.store.Plant(name, []byte("other")) },
+		"unreadable":  func(c *cluster, name string) { c.unreadable.Store(name, true) },
+		"removed":     func(c *cluster, name string) { require.NoError(c.t, c.store.Delete(c.t.Context(), name)) },
+	}
+	for first := range harms {
+		for second := range harms {
+			t.Run(first+" and "+second, func(t *testing.T) {
+				run(t, 1, func(t *testing.T, c *cluster) {
+					c.report()
+					time.Sleep(3 * archiveEvery)
+					bundle := c.upload(c.store, "bundle")
+					require.NoError(t, c.submitFrom(c.store, acceptOf("o/a", bundle)))
+					marker, err := c.marker(t.Context())
+					require.NoError(t, err)
+					harms["removed"](c, bundle)
+					harms[first](c, marker.Copies[0])
+					harms[second](c, marker.Copies[1])
+
+					time.Sleep(3 * archiveEvery)
+					require.NoError(t, c.pushInto(c.store, "o/b"))
+					require.NoError(t, c.restart())
+				})
+			})
+		}
+	}
+}

@@ -1,19 +1,19 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // A store that lacks an object may only be the wrong store: an old one, or one whose name is mistyped.
 // So the log names a marker, which no other store has. Each leader and each recovery stores a new one,
-// and no backup copies it. Its names say all, so its bytes are never checked. List leaves it out.
+// and no backup copies it. List leaves it out.
 // A copy of the store has the marker too, but with other stamps than those that the log records.
 
 const (
@@ -72,25 +72,38 @@ func CheckMarker(ctx context.Context, store objstore.Store, marker *wire.StoreMa
 }
 
 // CheckOriginal is CheckMarker, but it returns ErrCopy for a copy of the store in which the marker was stored.
+// An object that was overwritten counts as absent.
 func CheckOriginal(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) error {
 	if marker == nil {
 		return errNoMarker
 	}
-	var failure error
 	verdict := ErrOtherStore
 	for _, name := range marker.Copies {
-		stamp, err := store.Stamp(ctx, name)
+		err := checkStamp(ctx, store, name, marker.Stamps)
 		switch {
-		case errors.Is(err, objstore.ErrNotFound):
-		case err != nil:
-			failure = err
-		case slices.Contains(marker.Stamps, stamp):
+		case err == nil:
 			return nil
-		default:
-			verdict = ErrCopy
+		case !objstore.IsDamage(err) && !errors.Is(verdict, ErrCopy):
+			verdict = err
 		}
 	}
-	return cmp.Or(failure, verdict)
+	return verdict
+}
+
+// checkStamp tells one object of a marker that was copied from one that was overwritten, which also changes its stamp.
+func checkStamp(ctx context.Context, store objstore.Store, name string, stamps []int64) error {
+	stamp, err := store.Stamp(ctx, name)
+	if err != nil || slices.Contains(stamps, stamp) {
+		return err
+	}
+	data, err := store.Get(ctx, name, 0, -1)
+	if err != nil {
+		return err
+	}
+	if string(data) != magic {
+		return frame.ErrDamaged
+	}
+	return ErrCopy
 }
 
 // Find returns nil if a store has an object, and objstore.ErrNotFound if it says that it hasn't. It reads none of its bytes.
