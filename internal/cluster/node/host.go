@@ -97,7 +97,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	if err := engine.Warm(h.ctx); err != nil {
 		return err
 	}
-	r := newReplica(h, engine)
+	r := newReplica(h, engine, kept.Head)
 	r.lastLoss.Store(kept.LastLoss)
 	r.unstored.Store(kept.Renewal.GetUnstored())
 	if kept.Renewal != nil {
@@ -105,7 +105,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	}
 	h.open.Store(r)
 	defer h.open.Store(nil)
-	return r.run(kept.Head)
+	return r.run()
 }
 
 // foreign reports whether a folder can't be this shard's at any point of this log.

@@ -29,6 +29,10 @@ type replica struct {
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
+	// firstHead is the log's head as the replica was opened. Its folder may have content of any push that was accepted by then.
+	firstHead       uint64
+	rescuedUnplaced sync.Once
+
 	received, applied atomic.Uint64
 	// proved is set once the folder's last entry is known to be the log's. Until then the
 	// replica neither answers, reports nor checkpoints.
@@ -60,8 +64,8 @@ type step struct {
 	needs []*staging
 }
 
-func newReplica(h *host, engine *shard.Shard) *replica {
-	r := &replica{host: h, engine: engine, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
+func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
+	r := &replica{host: h, engine: engine, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
@@ -77,15 +81,9 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 	return r
 }
 
-// run returns why the replica was retired. head is the log's as it was opened.
-func (r *replica) run(head uint64) error {
-	release := r.engine.HoldContent()
-	r.tasks.Go(func() {
-		if r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= head }) == nil {
-			release()
-			r.dropRescued()
-		}
-	})
+// run returns why the replica was retired.
+func (r *replica) run() error {
+	r.holdContentUntilCaughtUp()
 	for _, task := range []func(){r.applySteps, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}

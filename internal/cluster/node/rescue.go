@@ -1,45 +1,61 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 )
 
-// A folder may have the last copy of some content: of a push that it has staged or applied and whose bundle is lost,
-// or of a damaged repository. So what its replacement lacks is kept beside it, until that is known to be needless.
+// A folder may have the last copy of some content: of a push that it has staged or applied and whose bundle is lost, or of a
+// damaged repository. So what a restore or a merge would drop of that is rescued for a refill, until it is known to be needless.
 
 // rescue is called before a restored checkpoint takes the folder's place.
 func (h *host) rescue(replacement string) error {
-	blobs, err := shard.Rescue(h.ctx, h.dir, replacement, aside.Rescued(h.dir))
-	if err == nil && blobs > 0 {
-		slog.Info("keeping the content that a restored checkpoint lacks, until no repository can need it", "shard", h.number, "blobs", blobs)
+	return h.noteRescued(shard.Rescue(h.ctx, h.dir, replacement, aside.Rescued(h.dir)))
+}
+
+func (h *host) noteRescued(blobs int, err error) error {
+	if blobs > 0 {
+		slog.Info("keeping content that may have no other copy, until no repository can need it", "shard", h.number, "blobs", blobs)
 	}
 	return err
 }
 
-// dropRescued removes that content when it is safe to. The replica must have applied the log up to its restore.
-func (r *replica) dropRescued() {
-	folder := aside.Rescued(r.dir)
-	for exists(folder) && wait.Sleep(r.ctx, r.upkeepPause()) {
-		// This comes first: a replica goes on without a push only after the log has called its repository damaged.
-		if !r.settled() {
-			continue
-		}
-		r.attempt("repair", func() error {
-			kept, err := r.checkpoints(r.ctx)
-			if err != nil || kept.AnyDamaged || kept.Renewal != nil {
-				return err
-			}
-			return os.RemoveAll(folder)
-		})
-	}
+// holdContentUntilCaughtUp keeps what was staged before the replica was opened, until it shows whether those pushes can be read again.
+func (r *replica) holdContentUntilCaughtUp() {
+	release := r.engine.HoldContent()
+	r.tasks.Go(func() {
+		defer release()
+		_ = r.moved.Until(r.ctx, r.hasCaughtUp) // Or the replica has ended.
+	})
 }
 
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
+func (r *replica) hasCaughtUp() bool { return r.applied.Load() >= r.firstHead }
+
+// rescueUnplaced is called when one of them can't be. Searches don't wait for it.
+func (r *replica) rescueUnplaced() {
+	release := r.engine.HoldContent()
+	r.tasks.Go(func() {
+		defer release()
+		r.attempt("repair", func() error { return r.noteRescued(r.engine.RescueUnplaced(r.ctx, aside.Rescued(r.dir))) })
+	})
+}
+
+// dropRescued removes what was rescued, if that is safe.
+func (r *replica) dropRescued() error {
+	folder := aside.Rescued(r.dir)
+	_, err := os.Lstat(folder)
+	// The log is asked last: a replica goes on without a push only after that has called its repository damaged.
+	if errors.Is(err, fs.ErrNotExist) || !r.hasCaughtUp() || !r.settled() {
+		return nil
+	}
+	kept, err := r.checkpoints(r.ctx)
+	if err != nil || kept.AnyDamaged || kept.Renewal != nil {
+		return err
+	}
+	return os.RemoveAll(folder)
 }

@@ -31,7 +31,7 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 			engine, err := shard.Open(h.dir, f.table)
 			require.NoError(t, err)
 			defer engine.Close()
-			h.open.Store(newReplica(h, engine))
+			h.open.Store(newReplica(h, engine, 0))
 			advance(t, h.open.Load())
 			hosted[number] = h
 		}
@@ -61,7 +61,7 @@ func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
 	engine, err := shard.Open(h.dir, f.table)
 	require.NoError(t, err)
 	defer engine.Close()
-	r := newReplica(h, engine)
+	r := newReplica(h, engine, 0)
 	r.receive(update{Update: &wire.Update{Epoch: 1, OnlyFor: []uint32{0, 1}}})
 	r.receive(update{Update: &wire.Update{Epoch: 2, OnlyFor: []uint32{0}}})
 	require.EqualValues(t, 1, r.received.Load())
@@ -89,7 +89,7 @@ func (e *expiring) Answers(content, access uint64) bool {
 func TestAScanThatTheHorizonOvertakesGivesNothing(t *testing.T) {
 	h := newTestHost(t)
 	engine := openWith(t, h, "needle\n")
-	h.open.Store(newReplica(h, engine))
+	h.open.Store(newReplica(h, engine, 0))
 	h.feed.hosted.Store(&map[uint32]*host{0: h})
 	req := &wire.SearchRequest{View: &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}, Limit: 1}
 

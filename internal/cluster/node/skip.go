@@ -25,6 +25,9 @@ func (r *replica) skip(s *staging, epoch uint64) error {
 		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
 	}
 	if s.unread.Load() {
+		if s.mayBeOnDisk {
+			r.rescuedUnplaced.Do(r.rescueUnplaced)
+		}
 		if !s.push.SelfContained {
 			r.engine.KeepAllUntil(s.push, s.lostAt.Load())
 		}

@@ -40,22 +40,27 @@ func blobIDs(raw [][]byte) (ids []blob.ID) {
 	return ids
 }
 
-// borrow takes from the folders that were set aside the content that a push still lacks once its slices are staged, and for a refill
-// from twins too. That is part of staging, so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
+// borrow looks for the content that a push still lacks once its slices are staged. That is part of staging,
+// so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
 func (r *replica) borrow(s *staging) bool {
-	if !r.engine.LacksContent(s.push.Seq) {
-		return true
-	}
 	tried := r.retry(s.ctx, "borrow", func() error {
-		err := r.engine.BorrowFor(s.ctx, s.push.Seq, r.donors())
-		if err == nil && s.push.Refill && r.engine.LacksContent(s.push.Seq) {
-			err = r.borrowFromTwins(s)
-		}
+		err := r.borrowOnce(s)
 		s.failing.Store(err != nil)
 		return err
 	})
 	s.lacks.Store(r.engine.LacksContent(s.push.Seq))
 	return tried
+}
+
+// borrowOnce takes what was rescued, or what twins have, only for a refill. Any other push is most likely waiting for an earlier one's content.
+func (r *replica) borrowOnce(s *staging) error {
+	if !s.push.Refill {
+		return r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
+	}
+	if err := r.engine.BorrowFor(s.ctx, s.push.Seq, r.donors()); err != nil || !r.engine.LacksContent(s.push.Seq) {
+		return err
+	}
+	return r.borrowFromTwins(s)
 }
 
 // lacking returns the pending pushes whose content could not all be borrowed. The caller holds mu.

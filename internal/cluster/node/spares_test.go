@@ -57,7 +57,7 @@ func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
 	engine, err := shard.Open(h.dir, h.feed.table)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	r := newReplica(h, engine)
+	r := newReplica(h, engine, 0)
 	r.mu.Lock()
 	r.stage([]*wire.Push{push})
 	r.mu.Unlock()

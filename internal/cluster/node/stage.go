@@ -34,6 +34,8 @@ var errFull = errors.New("earlier pushes have yet to be written to the disk")
 // staging is one push on its way into one replica.
 type staging struct {
 	push *wire.Push
+	// mayBeOnDisk says that the folder may have staged it before the replica was opened.
+	mayBeOnDisk bool
 	// ctx ends when it is staged, or abandoned because its repository was deleted.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -67,7 +69,7 @@ func (s share) weight(cores float64) int64 {
 func (r *replica) stage(pushes []*wire.Push) {
 	small := map[string][]share{}
 	for _, push := range pushes {
-		s := &staging{push: push, done: make(chan struct{})}
+		s := &staging{push: push, mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
 		s.ctx, s.cancel = context.WithCancel(r.ctx)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
@@ -146,12 +148,22 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		return err
 	})
 	for _, s := range shares {
-		if staged && s.left.Add(-1) == 0 && r.borrow(s.staging) {
-			r.finish(s.staging)
+		isLast := staged && s.left.Add(-1) == 0
+		if isLast && r.engine.LacksContent(s.push.Seq) {
+			// Borrowing may take long, and the other pushes of the bundle don't wait for it.
+			r.tasks.Go(func() { r.endShare(s.staging, r.borrow(s.staging)) })
+			continue
 		}
-		if s.abandoned.Load() {
-			r.engine.Discard(s.push.Seq)
-		}
+		r.endShare(s.staging, isLast)
+	}
+}
+
+func (r *replica) endShare(s *staging, pushIsStaged bool) {
+	if pushIsStaged {
+		r.finish(s)
+	}
+	if s.abandoned.Load() {
+		r.engine.Discard(s.push.Seq)
 	}
 }
 

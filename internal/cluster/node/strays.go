@@ -52,5 +52,10 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	if kept.Renewal != nil || kept.LastLoss > contents.Epoch {
 		return aside.Move(dir)
 	}
+	if !kept.AnyDamaged {
+		if err := os.RemoveAll(aside.Rescued(dir)); err != nil {
+			return err
+		}
+	}
 	return os.RemoveAll(dir)
 }

@@ -72,22 +72,19 @@ func (r *replica) merge() {
 	}
 }
 
-func (r *replica) upkeepPause() time.Duration {
-	return jitter(min(saveEvery, r.feed.CheckpointEvery/2))
-}
-
 // keep saves the replica, and uploads its checkpoints.
 func (r *replica) keep() {
 	every := r.checkpointEvery()
 	nextTurn := time.Now().Add(every/2 + rand.N(every))
 	var watch uploadWatch
 	var delay postponement
-	for applied := r.applied.Load(); wait.Sleep(r.ctx, r.upkeepPause()); applied = r.applied.Load() {
+	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
 		r.attempt("save", func() error { return r.save(r.ctx) })
+		r.attempt("repair", r.dropRescued)
 		turnHasCome := now.After(nextTurn)
 		if turnHasCome {
 			nextTurn = now.Add(r.checkpointEvery())

@@ -28,7 +28,8 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 }
 
 // Lookup returns the wanted blobs that have a location here that is live at the request's
-// epoch, whoever may read it. A blob that is only staged has none. If the request asks for texts, texts reads
+// epoch, whoever may read it. A blob that is only staged has none. For a refill, any that is stored will do.
+// If the request asks for texts, texts reads
 // them. If not, the id of an oversized file is never found, since it has no content to reuse.
 func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan.TextReader) (found []*wire.Found, err error) {
 	err = s.read(req.Epoch, func(snap snapshot) error {
@@ -42,8 +43,8 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 			spans = snap.stack.Find(id, spans)
 			live = spans.Best(req.Epoch, locations.Everything{}, 1, live)
 			index, doc, ok := snap.Find(id)
-			isKeptForRefill := ok && req.Anywhere && len(snap.KeptFor) > 0
-			if len(live) == 0 && !isKeptForRefill {
+			servesRefill := ok && req.Anywhere
+			if len(live) == 0 && !servesRefill {
 				continue
 			}
 			if !ok {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -17,27 +18,53 @@ func Rescue(ctx context.Context, old, replacement, target string) (blobs int, er
 	if len(segmentFiles([]string{old})) == 0 {
 		return 0, nil
 	}
-	var staying []*segment.Segment
-	for seg := range segmentsIn(replacement, target) {
-		seg.Retain()
-		defer seg.Release()
-		staying = append(staying, seg)
-	}
-	stays := func(id blob.ID) bool {
-		return slices.ContainsFunc(staying, func(seg *segment.Segment) bool {
-			_, found := seg.Find(id)
-			return found
-		})
-	}
+	staying := openSegments(replacement)
+	defer staying.release()
+	return rescue(ctx, segmentsIn(old), staying.has, target)
+}
+
+// RescueUnplaced is Rescue for the shard's content that no location or staged push keeps. See HoldContent.
+func (s *Shard) RescueUnplaced(ctx context.Context, target string) (blobs int, err error) {
+	err = s.call(ctx, func(ctx context.Context) error {
+		snap, err := s.snapshot()
+		if err != nil {
+			return err
+		}
+		defer snap.Release()
+		var own segments
+		for _, c := range snap.contents {
+			own = append(own, c.Segment)
+		}
+		var spans locations.Spans
+		isKept := func(id blob.ID) bool {
+			spans = snap.stack.Find(id, spans)
+			return spans.Tiers() != 0 || s.isPinned(id)
+		}
+		blobs, err = rescue(ctx, slices.Values(own), isKept, target)
+		return err
+	})
+	return blobs, err
+}
+
+func (s *Shard) isPinned(id blob.ID) bool {
+	s.write.Lock()
+	defer s.write.Unlock()
+	return s.pins[id] > 0
+}
+
+// rescue copies the blobs of some segments that don't stay, unless target has them.
+func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blob.ID) bool, target string) (blobs int, err error) {
+	earlier := openSegments(target)
+	defer earlier.release()
 	rescued := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
 		blobs += len(docs)
 		return writeDonor(ctx, target, docs)
 	}}
-	for seg := range segmentsIn(old) {
+	for seg := range from {
 		var leaving []blob.ID
 		_ = locations.Guard(func() error { // What can't be listed can't be read either.
 			for doc := range seg.Len() {
-				if id := seg.Key(doc).ID; !stays(id) {
+				if id := seg.Key(doc).ID; !stays(id) && !earlier.has(id) {
 					leaving = append(leaving, id)
 				}
 			}
@@ -55,6 +82,30 @@ func Rescue(ctx context.Context, old, replacement, target string) (blobs int, er
 		}
 	}
 	return blobs, nil
+}
+
+type segments []*segment.Segment
+
+// openSegments returns those of a folder that can be opened. The caller must release them.
+func openSegments(folder string) (open segments) {
+	for seg := range segmentsIn(folder) {
+		seg.Retain()
+		open = append(open, seg)
+	}
+	return open
+}
+
+func (all segments) release() {
+	for _, seg := range all {
+		seg.Release()
+	}
+}
+
+func (all segments) has(id blob.ID) bool {
+	return slices.ContainsFunc(all, func(seg *segment.Segment) bool {
+		_, found := seg.Find(id)
+		return found
+	})
 }
 
 // writeDonor adds a segment to a donor folder, durably.

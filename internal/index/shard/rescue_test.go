@@ -53,16 +53,22 @@ func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
 
 func TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld(t *testing.T) {
 	w := newWorld(t, 1)
-	w.setWord(1, public)
+	w.push(1, map[string]string{"live.go": "beta\n"})
 	p := w.newPush(1, map[string]string{"staged.go": "alpha\n"})
 	w.stage(p, p.ops)
 	s := w.open(w.checkpoint(w.shards[0]))
 	release := s.HoldContent()
 	w.settle(s)
-	require.EqualValues(t, 1, s.Stats().Blobs)
+	target := t.TempDir()
+	rescued, err := s.RescueUnplaced(t.Context(), target)
+	require.NoError(t, err)
+	require.Equal(t, 1, rescued)
 	release()
 	w.settle(s)
-	require.Zero(t, s.Stats().Blobs)
+	require.EqualValues(t, 1, s.Stats().Blobs)
+	found, err := FindInDonors(t.Context(), []string{target}, []blob.ID{blob.ID(p.ops[0].Blob)})
+	require.NoError(t, err)
+	require.Len(t, found, 1)
 }
 
 func TestAPushBorrowsWhatATwinAndItsDonorsHave(t *testing.T) {

@@ -97,7 +97,7 @@ type Shard struct {
 	changed    time.Time // when content or locations last came
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
-	holding    bool      // see HoldContent
+	holds      int       // see HoldContent
 
 	lastSave *manifestFile // under saving
 	pushed   atomic.Int64  // see Saved.Pushed

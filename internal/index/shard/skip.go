@@ -46,11 +46,12 @@ func (s *Shard) KeepAllUntil(push *wire.Push, lostAt uint64) {
 func (s *Shard) HoldContent() (release func()) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	s.holding = true
+	s.holds++
 	return func() {
 		s.write.Lock()
 		defer s.write.Unlock()
-		s.holding, s.auditDue = false, true
+		s.holds--
+		s.auditDue = true
 	}
 }
 
