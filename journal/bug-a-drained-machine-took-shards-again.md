@@ -11,3 +11,5 @@
 **Tests.** `TestANewProcessOfADrainedMachineIsDrained`.
 
 **Cost.** A walk of the map for each process that an entry records.
+
+**Not a bug.** A tester of this fix stopped a drained machine for longer than `--rebuild-after`, and it came back undrained. Draining and stopping is how a machine is removed, so the cluster must forget it some time. The manual now says when.
