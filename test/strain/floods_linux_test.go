@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
 )
 
 // flood is many connections that each send one request after another. prepare returns the request of a connection's turn.
@@ -127,6 +128,13 @@ func TestAFloodFailsNoSearchOfALightUser(t *testing.T) {
 				}
 				time.Sleep(strainTime())
 				s.requireRevocationLands()
+				// The flood goes on until then, however slow the machine is.
+				harness.Eventually(t, "a request of the flood to be served", func(context.Context) error {
+					if !outcomes.servedSome() {
+						return fmt.Errorf("the outcomes are %v", outcomes.counts())
+					}
+					return nil
+				})
 			})
 			t.Log("the outcomes:", outcomes.counts())
 			outcomes.assertServedOrBusy(t, f.expected, answered)

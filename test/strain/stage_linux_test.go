@@ -153,16 +153,17 @@ func (t *tally) assertOnly(test *testing.T, allowed ...string) {
 	assert.Empty(test, others, "only %q may come", allowed)
 }
 
-// assertServedOrBusy is for the requests of a strain. On cores that may be busy, none need be served, or reach the shards in time.
-func (t *tally) assertServedOrBusy(test *testing.T, served ...string) {
-	if !*full {
-		t.assertOnly(test, append(served, api.CodeRateLimited, api.CodeUnavailable)...)
-		return
-	}
-	t.assertOnly(test, append(served, api.CodeRateLimited)...)
+// servedSome reports whether any request has got something other than 429.
+func (t *tally) servedSome() bool {
 	counts := t.counts()
 	delete(counts, api.CodeRateLimited)
-	assert.NotEmpty(test, counts, "some are served")
+	return len(counts) > 0
+}
+
+// assertServedOrBusy is for the requests of a strain.
+func (t *tally) assertServedOrBusy(test *testing.T, served ...string) {
+	t.assertOnly(test, append(served, api.CodeRateLimited)...)
+	assert.True(test, t.servedSome(), "some are served")
 }
 
 // request is one that a caller sends.
