@@ -10,4 +10,4 @@
 
 **Tests.** `TestAPathThatIsNotUTF8CanBeOpenedAsItIsShown`.
 
-**Cost.** A file with those very four characters in its name can't be opened through MCP.
+**Cost.** At first, a file with those very four characters in its name couldn't be opened, which a tester of the clients raised. The name is now tried as it is given, and unescaped only if nothing has it. That costs a second request for a path that isn't UTF-8, and of two such twins only the literal one opens. The same test shows it.

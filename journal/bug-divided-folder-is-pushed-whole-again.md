@@ -20,6 +20,7 @@ Folders that the list doesn't show at their places are now looked up by name at 
 The refusal's hint said that `--repo` would replace the files, and `spur up` gave the hint of another refusal. Both now say how the division ends, and what the readers then see.
 
 **What no mark can cover.** The server must have heard of the division. If it is restored from before that, or the push that found it failed or couldn't prove that the repository was its own, and the clone leaves before any other push, the folder looks like one that only gained files.
+Disk and server are then exactly as in that case, so only a third record could tell. One in the folder would write to the user's files, and one in a cache is lost with each container; neither was built. This is open, and `TestADivisionThatTheServerHasLostStillHolds` is marked.
 
 **Tests.** `TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft`, `TestOnlyItsNameEndsAFoldersDivision`, `TestAPushThatADivisionOvertakesIsRefused`, `TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed`, `TestADividedFolderStaysSoForAFollowerUntilItIsNamed`.
 

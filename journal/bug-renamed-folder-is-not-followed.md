@@ -11,3 +11,4 @@
 **Test.** `TestARenamedFolderIsComparedAsItIsPushed`. The tests' model of the server no longer serves any file's text.
 
 **Cost.** Up to 16 lists of up to 5,000 entries. A repository that is damaged, or whose first push isn't searchable yet, has no lists, so a changed folder then needs `--repo`.
+That is open, and `TestARenamedFolderThatHasChangedHealsItsRepository` is marked. The API shows no path of such a repository, and trusting the place alone is what let a refilled folder take a public repository. [A list that is cut](bug-one-name-passes-for-a-wide-folder.md) was a bug of this fix.

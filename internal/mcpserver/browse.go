@@ -65,7 +65,7 @@ type listFolderInput struct {
 }
 
 func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFolderInput) (*mcp.CallToolResult, any, error) {
-	tree, err := t.client.Tree(ctx, in.Repo, fromRoot(in.Path), "")
+	tree, err := openPath(in.Path, func(name string) (*api.Tree, error) { return t.client.Tree(ctx, in.Repo, name, "") })
 	if err != nil {
 		return failure(err)
 	}
@@ -91,8 +91,15 @@ func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFo
 	return answer(heading + names.String())
 }
 
-// fromRoot accepts /src, ./src and . as agents write them.
-func fromRoot(name string) string { return path.Clean("/" + withRawBytes(name))[1:] }
+// openPath accepts /src, ./src and . as agents write them. What looks like an escape is taken for one only if nothing has that very name.
+func openPath[T any](given string, open func(name string) (T, error)) (T, error) {
+	name := path.Clean("/" + given)[1:]
+	opened, err := open(name)
+	if raw := withRawBytes(name); raw != name && api.HasCode(err, api.CodeNotFound) {
+		return open(raw)
+	}
+	return opened, err
+}
 
 var highByte = regexp.MustCompile(`\\x[89a-f][0-9a-f]`)
 

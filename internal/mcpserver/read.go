@@ -39,7 +39,9 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	}
 	// No answer holds more lines than bytes. One line more than is shown tells whether the file goes on.
 	last = first + min(last-first, maxAnswer)
-	file, err := t.client.FileLines(ctx, in.Repo, fromRoot(in.Path), in.Snapshot, api.FileRange{StartLine: first, EndLine: last + 1})
+	file, err := openPath(in.Path, func(name string) (io.ReadCloser, error) {
+		return t.client.FileLines(ctx, in.Repo, name, in.Snapshot, api.FileRange{StartLine: first, EndLine: last + 1})
+	})
 	if err != nil {
 		return failure(err)
 	}

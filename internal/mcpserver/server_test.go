@@ -131,12 +131,19 @@ func TestAPathThatIsNotUTF8CanBeOpenedAsItIsShown(t *testing.T) {
 	text, _ = call(t, answering(`{"entries": [{"name": "caf\ufffd", "name_base64": "Y2Fm6Q=="}]}`), "list_folder", arguments{"repo": "o/r"})
 	require.Contains(t, text, `"caf\xe9"`)
 
-	for given, want := range map[string]string{`caf\xe9`: "caf\xe9", `caf\xc3\xa9\x2d.mount`: `caf\xc3\xa9\x2d.mount`} {
+	for given, want := range map[string]string{`caf\xe9`: "caf\xe9", `a\xff`: `a\xff`, `caf\xc3\xa9\x2d.mount`: `caf\xc3\xa9\x2d.mount`} {
 		server := func(w http.ResponseWriter, r *http.Request) {
-			assert.Equal(t, want, r.FormValue("path"))
+			if r.FormValue("path") != want {
+				w.WriteHeader(http.StatusNotFound)
+				_ = api.Encode(w, api.ErrorResponse{Error: api.Errorf(api.CodeNotFound, "", "no such path")})
+				return
+			}
 			w.Header().Set("Spur-Blob", "b")
+			fmt.Fprint(w, `{"entries": []}`)
 		}
-		_, failed := call(t, server, "read_file", arguments{"repo": "o/r", "path": given})
-		require.False(t, failed)
+		for _, tool := range []string{"read_file", "list_folder"} {
+			_, failed := call(t, server, tool, arguments{"repo": "o/r", "path": given})
+			require.False(t, failed, "%s of %s", tool, given)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -141,7 +142,7 @@ func parseAttributes(out *bufio.Reader) (map[string]api.Attributes, error) {
 			attributes.Generated = &on
 		case attribute == "linguist-vendored":
 			attributes.Vendored = &on
-		case on && value != "set":
+		case on && value != "set" && utf8.ValidString(value): // The server ignores an unknown language, but refuses a line that isn't UTF-8.
 			attributes.Language = value
 		}
 		all[name] = attributes

@@ -68,3 +68,10 @@ func TestAttributesChangeWithoutContent(t *testing.T) {
 	push(t, s, "o/r", repo.Path)
 	require.Empty(t, s.Attributes("o/r"))
 }
+
+func TestALanguageThatIsNotUTF8IsIgnored(t *testing.T) {
+	content := files{".gitattributes": "*.x linguist-language=Fran\xe7ais linguist-vendored\n", "a.x": "1"}
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), content)
+	push(t, s, "o/r", dir.Path)
+	require.Equal(t, attributes{"a.x": {Vendored: new(true)}}, s.Attributes("o/r"))
+}

@@ -26,6 +26,8 @@ type Found struct {
 	Loose []string
 	// hidden lists the folders that weren't searched to the end, and workTrees those whose ignored folders were passed over.
 	hidden, workTrees []string
+	// hiddenRepos lie in hidden folders, and the server has them as git repositories. They may have lost their .git.
+	hiddenRepos []string
 	// passedOver are the plain folders that would be sources if the server had them.
 	passedOver []string
 }
@@ -79,7 +81,7 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		for _, repo := range inside.repos {
 			found.addRepos(root.Path, s.withNested(ctx, repo))
 		}
-		found.addFolders(root.Path, inside)
+		found.addFolders(root.Path, inside, s.reposIn(inside.hidden))
 	}
 	found.setRepeatsAside()
 	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
@@ -104,16 +106,17 @@ func (f *Found) addRepos(root string, paths []string) {
 }
 
 // addFolders takes all that lies under root but its repositories.
-func (f *Found) addFolders(root string, inside contents) {
+func (f *Found) addFolders(root string, inside contents, hiddenRepos []string) {
 	for _, source := range openUnder(root, inside.folders) {
 		if plain, isPlain := source.tree.(*folder); isPlain {
-			plain.apart = slices.DeleteFunc(slices.Clone(inside.repos), func(repo string) bool { return !isUnder(repo, source.Path) })
+			plain.apart, plain.hiddenRepos = thoseUnder(inside.repos, source.Path), thoseUnder(hiddenRepos, source.Path)
 		}
 		source.isDivided = slices.Contains(inside.divided, source.Path)
 		f.Sources = append(f.Sources, source)
 	}
 	f.Loose = append(f.Loose, inside.loose...)
 	f.hidden = append(f.hidden, inside.hidden...)
+	f.hiddenRepos = append(f.hiddenRepos, hiddenRepos...)
 	f.passedOver = append(f.passedOver, inside.passedOver...)
 }
 
@@ -141,6 +144,10 @@ func (f *Found) setRepeatsAside() {
 func isHidden(path string) bool { return strings.HasPrefix(filepath.Base(path), ".") }
 
 func isUnder(path, dir string) bool { return strings.HasPrefix(path, dir+string(filepath.Separator)) }
+
+func thoseUnder(paths []string, dir string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !isUnder(path, dir) })
+}
 
 // openUnder opens what was found at or under a folder that the user named.
 func openUnder(root string, paths []string) (sources []*Source) {

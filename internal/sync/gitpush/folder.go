@@ -43,6 +43,8 @@ type folder struct {
 	foundUnder string
 	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
 	apart []string
+	// hiddenRepos are the paths in its hidden folders that the server has as git repositories. They are no part of it even without their .git.
+	hiddenRepos []string
 	// withWorkTrees says that the user has named its repository, and so wants the files of the git repositories under it too.
 	withWorkTrees bool
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
@@ -203,7 +205,7 @@ func (f *folder) isApart(relative string) bool {
 		return false
 	}
 	path := filepath.Join(f.root, relative)
-	return isRepo(path) || slices.Contains(f.apart, path)
+	return isRepo(path) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path)
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin

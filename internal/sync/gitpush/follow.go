@@ -91,6 +91,9 @@ func (f *follower) start(ctx context.Context) error {
 }
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
+	for _, source := range sources {
+		source.isFollowed = !source.IsGit() && f.survey.followed[source.Path]
+	}
 	PushAll(ctx, f.Client, sources, Options{}, io.Discard, func(source *Source, result Result, err error) {
 		if f.record(ctx, source, result, err) && result.Changed {
 			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
@@ -181,7 +184,11 @@ func (s *Source) isReadAs(other *Source) bool {
 	if s.Origin != other.Origin || s.IsGit() != other.IsGit() || s.isDivided != other.isDivided || s.isFormerRepo != other.isFormerRepo {
 		return false
 	}
-	return s.IsGit() || slices.Equal(s.tree.(*folder).apart, other.tree.(*folder).apart)
+	if s.IsGit() {
+		return true
+	}
+	a, b := s.tree.(*folder), other.tree.(*folder)
+	return slices.Equal(a.apart, b.apart) && slices.Equal(a.hiddenRepos, b.hiddenRepos)
 }
 
 func (s *followed) due(ctx context.Context) bool {

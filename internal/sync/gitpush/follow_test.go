@@ -212,3 +212,21 @@ func TestADividedFolderStaysSoForAFollowerUntilItIsNamed(t *testing.T) {
 	look()
 	require.Equal(t, pushtest.Files{"a": "2", "payroll/pay": "new"}, s.Files("me/src"))
 }
+
+func TestAPushThatFindsANewCloneFirstStopsNoFollower(t *testing.T) {
+	for _, cloneStays := range []bool{true, false} {
+		s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+		look := startFollower(t, s, site.Path)
+		pushtest.Init(t, site.Join("theme")).Commit(pushtest.Files{"b": "its own"})
+		found, err := DiscoverFor(t.Context(), s.Client, []string{site.Path})
+		require.NoError(t, err)
+		_, err = Push(t.Context(), s.Client, found.Sources[0], Options{})
+		require.ErrorContains(t, err, "keeps its old files")
+		if !cloneStays {
+			require.NoError(t, os.RemoveAll(site.Join("theme")))
+		}
+		site.Write(pushtest.Files{"a": "2"})
+		look()
+		require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"), "the clone stays: %v", cloneStays)
+	}
+}

@@ -20,6 +20,7 @@ const (
 	beside layout = "beside"
 	// divided has the files from before the folder was divided. What was added since was left out, or became
 	// repositories with other readers. So it gets no more files, whatever becomes of the folder, until the user names it.
+	// Only a follower that has pushed the folder in one piece knows better: the push that made the mark couldn't know of it.
 	divided layout = "divided"
 )
 
@@ -45,10 +46,14 @@ func isMarkedDivided(repo *api.Repo) bool {
 	return isOfFolder(repo) && layoutOf(repo.AcknowledgedCommit) == divided
 }
 
+// dividedHint is for any refusal of a divided folder, where a bare "use --repo" would show more than the user expects.
+const dividedHint = "To close that repository, use 'spur repo set' or 'spur repo delete'. To have it follow the folder again, move the git repositories out, " +
+	"and give its name with --repo once. Its readers then get all of the folder's files, hidden ones too."
+
 // checkDivided refuses the push of a folder that is or was divided, and first has the server keep that. The repository may be nil.
 func (p *pusher) checkDivided(ctx context.Context, repo *api.Repo) error {
 	isMarked := isMarkedDivided(repo)
-	if p.source.TakeOver || (!p.source.isDivided && !isMarked) {
+	if p.source.TakeOver || p.source.isFollowed || (!p.source.isDivided && !isMarked) {
 		return nil
 	}
 	if repo != nil {
@@ -62,8 +67,7 @@ func (p *pusher) checkDivided(ctx context.Context, repo *api.Repo) error {
 			return err
 		}
 	}
-	const hint = "If that repository is no longer wanted, use 'spur repo delete'. To have it follow the folder again, move the git repositories out, " +
-		"and give its name with --repo once. Its readers then get all of the folder's files, hidden ones too."
-	return api.Errorf(api.CodeOtherSource, hint,
+	const ifFollowed = " They also do if a running 'spur up' was following the folder when the first git repository appeared."
+	return api.Errorf(api.CodeOtherSource, dividedHint+ifFollowed,
 		"%s keeps its old files, since git repositories have been found in %s, and what lies in it is pushed part by part", p.source.Name, p.source.Path)
 }

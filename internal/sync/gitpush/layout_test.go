@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // firstFiles are enough for the folder to pass for the same when a few are added.
@@ -123,4 +124,17 @@ func TestAFolderWhoseCloneLeftBeforeItHadARepositoryIsPushedWhole(t *testing.T) 
 	for range 2 {
 		require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
 	}
+}
+
+func TestADivisionThatTheServerHasLostStillHolds(t *testing.T) {
+	knownbug.Expect(t, "a divided folder is pushed whole if the server has no record of that, and its clones have left")
+	s, src := pushedFolder(t)
+	restore := s.Backup()
+	pushtest.Init(t, src.Join("tool"))
+	src.Write(files{".env": "secret"})
+	require.Contains(t, pushUnnamed(t, s, src.Path), "refused")
+	restore()
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	pushUnnamed(t, s, src.Path)
+	require.Equal(t, firstFiles, s.Files("me/src"))
 }

@@ -85,6 +85,11 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 	for _, source := range f.Sources {
 		places[source.Origin.Place] = true
 	}
+	for _, path := range f.hiddenRepos {
+		if !places[LocalPlace(path)] {
+			return path
+		}
+	}
 	if path := repoUnder(ctx, f.hidden, places); path != "" {
 		return path
 	}

@@ -68,7 +68,11 @@ func (p *pusher) locate(ctx context.Context) error {
 func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 	for _, repo := range repos {
 		if !IsBlank(&repo) && p.source.Holds(ctx, p.client, &repo) {
-			return api.Errorf(api.CodeOtherSource, "Give that name, or a new one, with --repo.",
+			hint := "Give that name, or a new one, with --repo."
+			if p.source.isDivided {
+				hint = dividedHint
+			}
+			return api.Errorf(api.CodeOtherSource, hint,
 				"%s may be the source of %s, which came from %s", p.source.Path, repo.Name, ParseOrigin(repo.Source).Place)
 		}
 	}
@@ -89,9 +93,11 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(names, " and of "))
 	}
 	repo := &own[0]
-	// A divided folder sends no files, and may no longer look like its repository.
-	if !isUnused(repo) && !p.source.isDivided && !p.source.Holds(ctx, p.client, repo) {
+	if !isUnused(repo) && !p.source.Holds(ctx, p.client, repo) {
 		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
+		if p.source.isDivided {
+			hint = dividedHint
+		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}
 	p.source.Name, p.source.TakeOver = repo.Name, false

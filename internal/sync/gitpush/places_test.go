@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestNewCodeAtAnOldPathFollowsNoRename(t *testing.T) {
@@ -86,4 +87,81 @@ func TestAWorkTreeWithoutItsGitFolderIsRefusedUnderAMachinesNewName(t *testing.T
 		require.NoError(t, os.RemoveAll(repo.Join(".git")))
 		require.Equal(t, refused, pushUnnamed(t, s, src.Path), name)
 	}
+}
+
+func TestAFolderIsComparedPastTheEndOfItsList(t *testing.T) {
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "ci/out"), files{"README": "1", "p1": "1", "p2": "1", "p3": "1"})
+	s.FolderEntries = 1
+	push(t, s, "acme/manual", dir.Path)
+	dir.Write(files{"p1": "2"})
+	require.Equal(t, []string{"acme/manual"}, pushUnnamed(t, s, dir.Path), "it is still the same")
+
+	require.NoError(t, os.RemoveAll(dir.Path))
+	pushtest.Folder(t, dir.Path, files{"README": "3", "pay1": "secret", "pay2": "secret"})
+	require.Equal(t, refused, pushUnnamed(t, s, dir.Path))
+}
+
+func TestADividedFolderAtAnOldPathChangesNoRetiredRepository(t *testing.T) {
+	s, src := pushedFolder(t)
+	s.Patch("me/src", api.RepoPatch{Name: new("attic/src"), Public: new(true)})
+	before := s.Repo("attic/src")
+	require.NoError(t, os.RemoveAll(src.Path))
+	pushtest.Init(t, src.Join("tool"))
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+	require.NoError(t, err)
+	_, err = gitpush.Push(t.Context(), s.Client, found.Sources[0], gitpush.Options{Public: new(false)})
+	require.True(t, api.HasCode(err, api.CodeOtherSource), "%v", err)
+	require.Equal(t, before, s.Repo("attic/src"))
+}
+
+func TestANamedFolderThatIsDividedIsNotPassedOverUnderAMachinesNewName(t *testing.T) {
+	for _, given := range []string{".", ".."} {
+		s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), firstFiles)
+		push(t, s, "acme/named", src.Path)
+		setSource(t, s, "acme/named", "file://before"+gitpush.FolderOf(gitpush.LocalPlace(src.Path)))
+		pushtest.Init(t, src.Join("tool"))
+		require.Contains(t, pushUnnamed(t, s, src.Join(given)), "refused", given)
+
+		require.NoError(t, os.RemoveAll(src.Path))
+		pushtest.Init(t, src.Join("tool"))
+		require.NotContains(t, pushUnnamed(t, s, src.Join(given)), "refused", "another machine's folder at that path")
+	}
+}
+
+func TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder(t *testing.T) {
+	for _, hidden := range []string{".deps/x", "lib/.deps/x"} {
+		s, src := pushedFolder(t)
+		link := filepath.Join(t.TempDir(), "link")
+		require.NoError(t, os.Symlink(src.Path, link))
+		pushtest.Init(t, src.Join(hidden)).Commit(files{"secret": "2"})
+		push(t, s, "its/own", src.Join(hidden))
+		require.NoError(t, os.RemoveAll(src.Join(hidden+"/.git")))
+		for _, given := range []string{src.Path, link} {
+			require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, given))
+			require.Equal(t, firstFiles, s.Files("me/src"), hidden)
+			found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{given})
+			require.NoError(t, err)
+			require.Equal(t, filepath.Join(given, hidden), found.LeftOutRepo(t.Context()))
+		}
+	}
+}
+
+func TestARenamedFolderThatHasChangedHealsItsRepository(t *testing.T) {
+	knownbug.Expect(t, "a renamed folder that has changed needs --repo while its repository can't be listed")
+	s, src := pushedFolder(t)
+	s.Patch("me/src", api.RepoPatch{Name: new("me/renamed")})
+	s.Damage("me/renamed")
+	src.Write(files{"a": "2"})
+	require.Equal(t, []string{"me/renamed"}, pushUnnamed(t, s, src.Path))
+}
+
+func TestATokenThatCanOnlyPushLeavesOutAHiddenWorkTreeWithoutItsGitFolder(t *testing.T) {
+	knownbug.Expect(t, "a hidden work tree that has lost its .git joins the plain folder, if the server's list doesn't show it")
+	s, src := pushedFolder(t)
+	pushtest.Init(t, src.Join(".deps/x")).Commit(files{"secret": "2"})
+	push(t, s, "its/own", src.Join(".deps/x"))
+	require.NoError(t, os.RemoveAll(src.Join(".deps/x/.git")))
+	s.PushOnly = true
+	pushUnnamed(t, s, src.Path)
+	require.Equal(t, firstFiles, s.Files("me/src"))
 }

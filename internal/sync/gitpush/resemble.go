@@ -22,7 +22,7 @@ func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo
 	if repo.Damaged {
 		return false // Its lists are withheld.
 	}
-	shared, absent := 0, 0
+	shared := 0
 	for dir, names := range f.sample() {
 		list, err := c.Tree(ctx, repo.Name, dir, "")
 		if api.HasCode(err, api.CodeNotFound) {
@@ -31,15 +31,32 @@ func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo
 			return false
 		}
 		for _, name := range names {
-			switch {
-			case hasFile(list, name):
+			isShared := hasFile(list, name)
+			if !isShared && list.Truncated {
+				if isShared, err = servesFile(ctx, c, repo.Name, dir+name); err != nil {
+					return false
+				}
+			}
+			if isShared {
 				shared++
-			case !list.Truncated:
-				absent++
 			}
 		}
 	}
-	return shared > 0 && shared >= absent
+	return shared > 0 && 2*shared >= min(len(f.entries), sampleFiles)
+}
+
+// servesFile is for a path that may lie past the end of its folder's list. It needs a shard.
+func servesFile(ctx context.Context, c *client.Client, repo, path string) (bool, error) {
+	text, err := c.FileLines(ctx, repo, path, "", api.FileRange{StartLine: 1, EndLine: 1})
+	switch {
+	case api.HasCode(err, api.CodeNotFound):
+		return false, nil
+	case api.HasCode(err, api.CodeTooLarge), api.HasCode(err, api.CodeInvalidRequest): // It is there, but oversized or binary.
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	return true, text.Close()
 }
 
 // sample returns the names of some files of the last listing, by their folders.

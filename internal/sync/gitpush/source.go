@@ -25,6 +25,8 @@ type Source struct {
 	IsHooks bool
 	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.
 	isDivided bool
+	// isFollowed says that it is a plain folder that this process follows, and has pushed in one piece.
+	isFollowed bool
 	// isFormerRepo says that it is a plain folder whose path the server has as a git repository. Its push is refused.
 	isFormerRepo bool
 	// Branch is set for a clone, and is the remote's that it holds.
@@ -65,7 +67,7 @@ func HoldsAt(path string) Witness { return holds(&folder{root: path}) }
 func holds(plain *folder) Witness {
 	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
 		if isOfFolder(pushed) {
-			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart} // A listing is for one goroutine.
+			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart, hiddenRepos: plain.hiddenRepos} // A listing is for one goroutine.
 			return fresh.resembles(ctx, c, pushed)
 		}
 		repo, ok := git.Find(plain.root)

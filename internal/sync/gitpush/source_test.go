@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func discover(t *testing.T, paths ...string) (names []string, found gitpush.Found) {
@@ -76,6 +77,15 @@ func TestARepositoryInAHiddenOrIgnoredFolderIsNamed(t *testing.T) {
 		require.Len(t, names, 2)
 		require.Empty(t, found.Notice(t.Context()))
 	}
+}
+
+func TestARepositoryInAHiddenFolderIsFound(t *testing.T) {
+	knownbug.Expect(t, "a repository in a hidden folder is only named in a notice")
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	pushtest.Init(t, src.Join("tool"))
+	pushtest.Init(t, src.Join(".config/editor"))
+	names, _ := discover(t, src.Path)
+	require.Len(t, names, 2)
 }
 
 func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {

@@ -2,8 +2,10 @@ package gitpush
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -16,9 +18,10 @@ type survey struct {
 	folders map[string]layout
 	// listed says that the server's list has been read. A token that can only push can't do that.
 	listed bool
-	// These are paths on any machine, since this one may have a new name. The server has folderPaths as plain folders
-	// and repoPaths as git repositories. aboveRepos are the folders that one of those repositories would divide.
-	folderPaths, repoPaths, aboveRepos map[string]bool
+	// These are by paths on any machine, since this one may have a new name. folderRepos came from plain folders. The server
+	// has repoPaths as git repositories, and aboveRepos are the folders that one of those would divide.
+	folderRepos           map[string][]*api.Repo
+	repoPaths, aboveRepos map[string]bool
 	// split are the paths of the folders that this survey has divided. A follower makes no repository of one while its repositories are away.
 	split map[string]bool
 	// followed are the paths of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
@@ -29,7 +32,7 @@ type survey struct {
 
 func newSurvey() *survey {
 	return &survey{
-		folders: map[string]layout{}, folderPaths: map[string]bool{}, repoPaths: map[string]bool{}, aboveRepos: map[string]bool{},
+		folders: map[string]layout{}, folderRepos: map[string][]*api.Repo{}, repoPaths: map[string]bool{}, aboveRepos: map[string]bool{},
 		split: map[string]bool{}, followed: map[string]bool{}, nested: map[string][]string{},
 	}
 }
@@ -40,7 +43,6 @@ func (s *survey) note(place string, repo *api.Repo) {
 	switch {
 	case path == "":
 	case isOfFolder(repo):
-		s.folderPaths[path] = true
 		s.folders[place] = layoutOf(repo.AcknowledgedCommit)
 	case LastCommit(repo) != "":
 		s.repoPaths[path] = true
@@ -59,7 +61,11 @@ func (s *survey) readList(ctx context.Context, c *client.Client, visit func(api.
 		if err != nil {
 			return err
 		}
-		s.note(ParseOrigin(repo.Source).Place, &repo)
+		place := ParseOrigin(repo.Source).Place
+		s.note(place, &repo)
+		if path := FolderOf(place); path != "" && isOfFolder(&repo) {
+			s.folderRepos[path] = append(s.folderRepos[path], &repo)
+		}
 		visit(repo)
 	}
 	s.listed = true
@@ -77,7 +83,7 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 	for _, source := range found.Sources {
 		under = append(under, source.Path)
 	}
-	under = slices.DeleteFunc(under, func(path string) bool { return s.listed && !s.folderPaths[FolderOf(LocalPlace(path))] })
+	under = slices.DeleteFunc(under, func(path string) bool { return s.listed && s.folderRepos[FolderOf(LocalPlace(path))] == nil })
 	for _, source := range plainFolders(append(under, paths...)) {
 		if s.hasFolder(source.Path) {
 			continue
@@ -88,11 +94,16 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 		}
 		if repo != nil {
 			s.note(source.Origin.Place, repo)
-		} else if source.hasNamesake {
+		} else if source.hasNamesake || s.holdsAnyFromItsPath(ctx, c, source) {
 			s.folders[source.Origin.Place] = whole // It stays a source, so that its push says why it can't go on.
 		}
 	}
 	return nil
+}
+
+// holdsAnyFromItsPath finds a plain folder's repository that was renamed, or named with --repo, when the machine had another name.
+func (s *survey) holdsAnyFromItsPath(ctx context.Context, c *client.Client, source *Source) bool {
+	return slices.ContainsFunc(s.folderRepos[FolderOf(source.Origin.Place)], func(repo *api.Repo) bool { return source.Holds(ctx, c, repo) })
 }
 
 // ownRepo returns the repository that the source has under a name of its path, or nil.
@@ -133,6 +144,24 @@ func (s *survey) wasRepo(path string) bool {
 	return len(s.repoPaths) > 0 && s.repoPaths[FolderOf(LocalPlace(path))] && !s.hasFolder(path)
 }
 
+// reposIn returns, in order, the paths at or under the hidden folders that the server has as git repositories, and that are still there.
+func (s *survey) reposIn(hidden []string) (repos []string) {
+	for _, dir := range hidden {
+		resolved := resolve(dir)
+		for known := range s.repoPaths {
+			if known != resolved && !isUnder(known, resolved) {
+				continue
+			}
+			path := dir + strings.TrimPrefix(known, resolved)
+			if info, err := os.Lstat(path); err == nil && info.IsDir() && s.wasRepo(path) {
+				repos = append(repos, path)
+			}
+		}
+	}
+	slices.Sort(repos)
+	return repos
+}
+
 // isDivided reports whether what lies in a plain folder is pushed part by part. With repositories in it, a folder stays one only
 // if its repository is known to have been in step with it when they appeared. Any other may have been stale for long, and must not
 // get what was added since in the belief that it would be left out.
@@ -141,10 +170,10 @@ func (s *survey) isDivided(dir string, holdsRepos bool) bool {
 	switch {
 	case !isKnown:
 		return holdsRepos || s.split[dir]
-	case l == divided:
-		return true
 	case l == beside || s.followed[dir]:
 		return false
+	case l == divided:
+		return true
 	case l == unrecorded:
 		return holdsRepos || s.aboveRepos[FolderOf(LocalPlace(dir))]
 	}

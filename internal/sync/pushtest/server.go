@@ -40,6 +40,8 @@ type Server struct {
 	Loses func(*http.Request) bool
 	// PushOnly has it answer as to a token that can only push.
 	PushOnly bool
+	// FolderEntries, if set, is where a folder's list is cut. Only then is a file served, which needs a shard.
+	FolderEntries int
 
 	t     testing.TB
 	mu    sync.Mutex
@@ -79,6 +81,10 @@ func NewServer(t testing.TB) *Server {
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
 	mux.Handle("GET /api/v1/tree", s.handle(s.tree))
+	mux.HandleFunc("GET /api/v1/file", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Spur-Blob", "any")
+		s.handle(s.file)(w, r)
+	})
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			s.BeforePush()
@@ -288,10 +294,10 @@ func (s *Server) nextVersion() string {
 	return strconv.Itoa(s.versions)
 }
 
-// tree lists a folder's files. The model has no shards, and so serves no file's text.
+// tree lists a folder's files.
 func (s *Server) tree(r *http.Request, _ *json.Decoder) (any, *api.Error) {
 	var list api.Tree
-	for name := range cmp.Or(s.repos[r.FormValue("repo")], &repo{}).files {
+	for _, name := range slices.Sorted(maps.Keys(s.filesOf(r))) {
 		if dir, base := path.Split(name); dir == r.FormValue("path") {
 			list.Entries = append(list.Entries, api.TreeEntry{Name: base, Type: api.EntryFile})
 		}
@@ -299,7 +305,22 @@ func (s *Server) tree(r *http.Request, _ *json.Decoder) (any, *api.Error) {
 	if len(list.Entries) == 0 {
 		return nil, errNotFound
 	}
+	if s.FolderEntries > 0 && len(list.Entries) > s.FolderEntries {
+		list.Entries, list.Truncated = list.Entries[:s.FolderEntries], true
+	}
 	return list, nil
+}
+
+func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
+	content, exists := s.filesOf(r)[r.FormValue("path")]
+	if !exists || s.FolderEntries == 0 {
+		return nil, errNotFound
+	}
+	return content, nil
+}
+
+func (s *Server) filesOf(r *http.Request) Files {
+	return cmp.Or(s.repos[r.FormValue("repo")], &repo{}).files
 }
 
 // blobs returns every content that some repository holds, by id.

@@ -1,0 +1,15 @@
+# A hidden work tree that lost its `.git` joined the plain folder above
+
+**Found by** a tester of the clients.
+
+**How it showed.** `site/.deps/x` was pushed by its path, private, and lost its `.git`. `spur push site` put its files in the public `site`, with no notice.
+
+**Cause.** The search doesn't enter hidden folders, so the server's list was never asked about a path in one.
+
+**Fix.** The paths in hidden folders that the server has as git repositories are left out of the listing, and the notice names one. It is no error, since the push of `site` never covered it.
+
+**Still open.** A token that can only push has no list, and `spur up` reads it every 30 s. Looking up each hidden folder by name would take thousands of requests for one cache, and miss any name that `--repo` gave.
+
+**Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`. `TestATokenThatCanOnlyPushLeavesOutAHiddenWorkTreeWithoutItsGitFolder` is marked.
+
+**Cost.** Each hidden folder is compared with the server's paths, in memory. It wasn't timed.
