@@ -26,6 +26,8 @@ The search now reads into one buffer, and begins where the last one ended. It al
 | 270 bytes | before | 553, 942, 658 | 5.6 s, 0.60 s | 2.5 s |
 | | after | 475, 346, 311 | 9.9 s, 1.15 s | 5.0 s |
 
+Fifty such pushes of the longest paths, 3.2 GB, and their merge into one run, peaked at 581 MB. With merges held off, each unmerged run of them added 0.1 s to publishing the next, which passed 4 s at about 35.
+
 A search isn't charged for reading long paths from disk, though its deadline holds. A run that loses that file is lost as if its tables were.
 
 **What is open.** Each file still takes about 70 bytes and up to 256 of its path, and nothing limits how many a token may store. No fixed limit would do, since the number that fits depends on the machine, and real repositories have millions.
