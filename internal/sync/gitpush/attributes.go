@@ -142,7 +142,7 @@ func parseAttributes(out *bufio.Reader) (map[string]api.Attributes, error) {
 			attributes.Generated = &on
 		case attribute == "linguist-vendored":
 			attributes.Vendored = &on
-		case on && value != "set" && utf8.ValidString(value): // The server ignores an unknown language, but refuses a line that isn't UTF-8.
+		case on && value != "set" && utf8.ValidString(value): // JSON can't carry any other, and no language has such a name.
 			attributes.Language = value
 		}
 		all[name] = attributes
