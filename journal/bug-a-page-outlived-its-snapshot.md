@@ -6,8 +6,8 @@
 
 **Cause.** Only exports pinned their snapshots. A page may be read for 2 minutes, and a later page's snapshot may have only one left.
 
-**Fix.** A page whose delivery has taken 2 s pins its snapshot, with the code that exports use.
+**Fix.** A page whose delivery has taken 2 s pins its snapshot, with the code that exports use. So does a file's download, which the tester had read to have the same fault.
 
-**Tests.** `TestAPageKeepsItsSnapshotWhileItIsReadSlowly`.
+**Tests.** `TestAPageKeepsItsSnapshotWhileItIsReadSlowly` and `TestAFileKeepsItsSnapshotWhileItIsReadSlowly`.
 
 **Cost.** A timer for each page, and calls to the leader for a slow one.

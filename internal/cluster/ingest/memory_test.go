@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -451,4 +452,18 @@ func TestASmallPushDoesNotWaitForLargeOnesUploads(t *testing.T) {
 		_, err := c.Push(ctx, Sender{}, body(full("c2"), inline("README", "moved")), "", false)
 		require.NoError(t, err)
 	})
+}
+
+func TestAZstdFrameMayHaveTheLongestHeader(t *testing.T) {
+	const (
+		longestFields = 0b1100_0011 // 8 bytes for the content's size, and 4 for a dictionary's id
+		oneMiBWindow  = 10 << 3
+		lastRawBlock  = 1
+	)
+	text := body(full("c1"), inline("a", "1")).Bytes()
+	frame := []byte{0x28, 0xb5, 0x2f, 0xfd, longestFields, oneMiBWindow, 0, 0, 0, 0}
+	frame = binary.LittleEndian.AppendUint64(frame, uint64(len(text)))
+	blockHeader := binary.LittleEndian.AppendUint32(nil, uint32(len(text)<<3|lastRawBlock))[:3]
+	_, err := newCluster(t).Push(t.Context(), Sender{}, bytes.NewReader(slices.Concat(frame, blockHeader, text)), "zstd", false)
+	require.NoError(t, err)
 }

@@ -103,7 +103,8 @@ func (f *frames) advance() error {
 	if f.inFrame {
 		return f.beginBlock()
 	}
-	start, err := f.body.Peek(zstd.HeaderMaxSize)
+	const magicBytes = 4 // HeaderMaxSize leaves them out.
+	start, err := f.body.Peek(magicBytes + zstd.HeaderMaxSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

@@ -91,7 +91,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
-	unpin := j.pinSnapshot(ctx, pinExportAfter, req.Cursor != "" || req.Snapshot != "")
+	unpin := s.pinSnapshot(ctx, j.begin.View.ContentEpoch, pinExportAfter, req.Cursor != "" || req.Snapshot != "")
 	defer unpin()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}

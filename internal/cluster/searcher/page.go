@@ -72,7 +72,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err := p.gather(); err != nil {
 		return nil, err
 	}
-	unpin := p.pinSnapshot(ctx, pinPageAfter, req.Cursor != "" || req.Snapshot != "")
+	unpin := s.pinSnapshot(ctx, p.begin.View.ContentEpoch, pinAnswerAfter, req.Cursor != "" || req.Snapshot != "")
 	defer unpin()
 	if err := p.deliver(); err != nil {
 		return nil, err

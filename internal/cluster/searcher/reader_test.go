@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -39,20 +41,45 @@ func TestAPagesTimeoutLeavesOutTheTimeThatItsReaderTakes(t *testing.T) {
 	})
 }
 
+func (w *world) pinned() (snapshots []uint64) {
+	synctest.Wait()
+	for pin := range w.pins.Range {
+		snapshots = append(snapshots, pin.(*wire.PinRequest).Snapshot)
+	}
+	return snapshots
+}
+
 func TestAPageKeepsItsSnapshotWhileItIsReadSlowly(t *testing.T) {
 	onProcesses(t, []process{{}}, func(t *testing.T, s *Searcher, w *world) {
-		pinned := func() (snapshots []uint64) {
-			synctest.Wait()
-			for pin := range w.pins.Range {
-				snapshots = append(snapshots, pin.(*wire.PinRequest).Snapshot)
-			}
-			return snapshots
-		}
 		readSlowly(t, s, func() {
-			require.Empty(t, pinned(), "a quick page is spared the call")
+			require.Empty(t, w.pinned(), "a quick page is spared the call")
 			time.Sleep(10 * time.Second)
-			require.Equal(t, []uint64{1}, pinned())
+			require.Equal(t, []uint64{1}, w.pinned())
 		})
-		require.Empty(t, pinned())
+		require.Empty(t, w.pinned())
+	})
+}
+
+// twoLines is a world whose every text comes in two pieces.
+type twoLines struct{ *world }
+
+func (twoLines) Lookup(_ context.Context, req *wire.LookupRequest) *wire.LookupResponse {
+	want := req.Wants[0]
+	return &wire.LookupResponse{Answered: []uint32{want.Shard}, Found: []*wire.Found{{Text: []byte("line\n"), More: want.AfterLine == 0}}}
+}
+
+func TestAFileKeepsItsSnapshotWhileItIsReadSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := twoLines{newWorld(1, 0)}
+		s := New(Config{Catalog: w, Shards: w, Queue: admit.New()})
+		text := Text{Point: wire.Point{Cluster: &wire.Cluster{Shards: 1}, Epoch: 7}}
+		var pinned []uint64
+		require.NoError(t, s.ReadText(t.Context(), nil, text, func(*wire.Found) error {
+			time.Sleep(10 * time.Second)
+			pinned = append(pinned, w.pinned()...)
+			return nil
+		}))
+		require.Equal(t, []uint64{7, 7}, pinned)
+		require.Empty(t, w.pinned())
 	})
 }

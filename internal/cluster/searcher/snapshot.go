@@ -15,15 +15,15 @@ import (
 // An answer pins its snapshot only once it has taken so long, which spares a quick one the call. Both are far less than any snapshot's life.
 const (
 	pinExportAfter = 200 * time.Millisecond
-	pinPageAfter   = 2 * time.Second
+	pinAnswerAfter = 2 * time.Second
 )
 
-// pinSnapshot keeps the job's snapshot from expiring, from some time on. If the pin fails, the snapshot may expire all the same.
-// Only a lingering pin has a greatest age, so a request whose caller chose the snapshot holds no other kind.
-func (j *job) pinSnapshot(ctx context.Context, after time.Duration, chosen bool) (unpin func()) {
+// pinSnapshot keeps a snapshot from expiring, from some time on. If the pin fails, the snapshot may expire all the same.
+// Only a lingering pin has a greatest age, so a request whose caller may have chosen the snapshot holds no other kind.
+func (s *Searcher) pinSnapshot(ctx context.Context, epoch uint64, after time.Duration, chosen bool) (unpin func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: chosen}
-	pinning := time.AfterFunc(after, func() { _ = j.Catalog.HoldPin(ctx, pin) })
+	pin := &wire.PinRequest{Snapshot: epoch, Linger: chosen}
+	pinning := time.AfterFunc(after, func() { _ = s.Catalog.HoldPin(ctx, pin) })
 	return func() {
 		pinning.Stop()
 		cancel()

@@ -39,6 +39,9 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 	if err := d.enter(who, admit.Need{Work: cost.Request, Memory: 2 * pieceBytes}); err != nil {
 		return err
 	}
+	const mayBeChosen = true
+	unpin := s.pinSnapshot(ctx, text.Epoch, pinAnswerAfter, mayBeChosen)
+	defer unpin()
 
 	cutter := &textCutter{FileRange: text.FileRange, line: max(1, text.StartLine)}
 	size := uint32(pieceBytes)
