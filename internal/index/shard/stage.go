@@ -89,23 +89,32 @@ func (b *batch) byBlob() iter.Seq2[blob.ID, []*wire.Op] {
 }
 
 // NamedBytes returns the size of the stored files that Stage may have to read for some ops, which a push can name by id.
+// It stops at any damage, which Stage then meets too.
 func (s *Shard) NamedBytes(ops []*wire.Op) (bytes int) {
 	snap, err := s.snapshot()
 	if err != nil {
 		return 0
 	}
 	defer snap.Release()
-	for _, op := range ops {
-		if op.Remove || len(op.Blob) != len(blob.ID{}) {
-			continue
+	_ = locations.Guard(func() error {
+		for _, op := range ops {
+			bytes += snap.namedBytes(op)
 		}
-		id := blob.ID(op.Blob)
-		index, doc, stored := snap.Find(id)
-		if stored && newClassifier(snap.version, id).mayRead(op.Path, linguist.Attributes(op.Attributes)) {
-			bytes += int(snap.contents[index].Info(doc).RawSize)
-		}
-	}
+		return nil
+	})
 	return bytes
+}
+
+func (v *version) namedBytes(op *wire.Op) int {
+	if op.Remove || len(op.Blob) != len(blob.ID{}) {
+		return 0
+	}
+	id := blob.ID(op.Blob)
+	index, doc, stored := v.Find(id)
+	if !stored || !newClassifier(v, id).mayRead(op.Path, linguist.Attributes(op.Attributes)) {
+		return 0
+	}
+	return int(v.contents[index].Info(doc).RawSize)
 }
 
 // IsFull reports whether too much content waits in memory for a disk that is full or stalled.
