@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// PushState is how far a replica has got with a push that it has received.
+type PushState int32
+
+const (
+	PushState_STAGED PushState = 0
+	// It only needs time.
+	PushState_UNDER_WAY PushState = 1
+	// The last attempt to stage it has failed.
+	PushState_FAILING PushState = 2
+	// It is staged without some content that it names.
+	PushState_LACKS_CONTENT PushState = 3
+)
+
+// Enum value maps for PushState.
+var (
+	PushState_name = map[int32]string{
+		0: "STAGED",
+		1: "UNDER_WAY",
+		2: "FAILING",
+		3: "LACKS_CONTENT",
+	}
+	PushState_value = map[string]int32{
+		"STAGED":        0,
+		"UNDER_WAY":     1,
+		"FAILING":       2,
+		"LACKS_CONTENT": 3,
+	}
+)
+
+func (x PushState) Enum() *PushState {
+	p := new(PushState)
+	*p = x
+	return p
+}
+
+func (x PushState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PushState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (PushState) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[0]
+}
+
+func (x PushState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PushState.Descriptor instead.
+func (PushState) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // RunBytes is empty if the gateway doesn't have the run.
 type RunBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3046,23 +3102,20 @@ func (x *NodeReport) GetVersion() string {
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// It has staged each push accepted up to received, except those in unstaged.
-	Received     uint64   `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
-	Unstaged     []uint64 `protobuf:"varint,3,rep,packed,name=unstaged,proto3" json:"unstaged,omitempty"`
-	Applied      uint64   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Blobs        uint64   `protobuf:"varint,5,opt,name=blobs,proto3" json:"blobs,omitempty"`
-	ContentBytes uint64   `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
-	IndexBytes   uint64   `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// It has staged each push accepted up to received, except as pushes says.
+	Received uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
+	// By their sequence numbers, the pending pushes that aren't simply staged.
+	Pushes       map[uint64]PushState `protobuf:"bytes,43,rep,name=pushes,proto3" json:"pushes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=spur.PushState"`
+	Applied      uint64               `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Blobs        uint64               `protobuf:"varint,5,opt,name=blobs,proto3" json:"blobs,omitempty"`
+	ContentBytes uint64               `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	IndexBytes   uint64               `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	// It has merges or sealing to do.
 	Merging bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
 	// The pushes that it has long failed to read, from a store that works.
 	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
-	// Those of unstaged that only need time: the last attempt at them has not failed.
-	UnderWay []uint64 `protobuf:"varint,41,rep,packed,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
-	// The pending pushes that it has staged without some content that they name, in order.
-	Lacking       []uint64 `protobuf:"varint,42,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3111,9 +3164,9 @@ func (x *ReplicaReport) GetReceived() uint64 {
 	return 0
 }
 
-func (x *ReplicaReport) GetUnstaged() []uint64 {
+func (x *ReplicaReport) GetPushes() map[uint64]PushState {
 	if x != nil {
-		return x.Unstaged
+		return x.Pushes
 	}
 	return nil
 }
@@ -3165,20 +3218,6 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 		return x.OutdatedBytes
 	}
 	return 0
-}
-
-func (x *ReplicaReport) GetUnderWay() []uint64 {
-	if x != nil {
-		return x.UnderWay
-	}
-	return nil
-}
-
-func (x *ReplicaReport) GetLacking() []uint64 {
-	if x != nil {
-		return x.Lacking
-	}
-	return nil
 }
 
 // Assignment tells a shard process what to host.
@@ -4170,11 +4209,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
 	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion\"\xfb\x02\n" +
+	"\aversion\x18< \x01(\tR\aversion\"\xbf\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
-	"\bunstaged\x18\x03 \x03(\x04R\bunstaged\x12\x18\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
+	"\x06pushes\x18+ \x03(\v2\x1f.spur.ReplicaReport.PushesEntryR\x06pushes\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05blobs\x18\x05 \x01(\x04R\x05blobs\x12#\n" +
 	"\rcontent_bytes\x18\x06 \x01(\x04R\fcontentBytes\x12\x1f\n" +
@@ -4184,9 +4223,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12\x1b\n" +
-	"\tunder_way\x18) \x03(\x04R\bunderWay\x12\x18\n" +
-	"\alacking\x18* \x03(\x04R\alacking\"\xa9\x01\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x1aJ\n" +
+	"\vPushesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"\xa9\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
@@ -4260,7 +4300,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xef\v\n" +
+	"\aversion\x18< \x01(\tR\aversion*F\n" +
+	"\tPushState\x12\n" +
+	"\n" +
+	"\x06STAGED\x10\x00\x12\r\n" +
+	"\tUNDER_WAY\x10\x01\x12\v\n" +
+	"\aFAILING\x10\x02\x12\x11\n" +
+	"\rLACKS_CONTENT\x10\x032\xef\v\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -4313,195 +4359,200 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_cluster_proto_goTypes = []any{
-	(*RunBytes)(nil),                // 0: spur.RunBytes
-	(*Empty)(nil),                   // 1: spur.Empty
-	(*Credentials)(nil),             // 2: spur.Credentials
-	(*IdentifyRequest)(nil),         // 3: spur.IdentifyRequest
-	(*IdentifyResponse)(nil),        // 4: spur.IdentifyResponse
-	(*TokenOwner)(nil),              // 5: spur.TokenOwner
-	(*BeginRequest)(nil),            // 6: spur.BeginRequest
-	(*BeginResponse)(nil),           // 7: spur.BeginResponse
-	(*Lag)(nil),                     // 8: spur.Lag
-	(*Behind)(nil),                  // 9: spur.Behind
-	(*RepoName)(nil),                // 10: spur.RepoName
-	(*DescribeRequest)(nil),         // 11: spur.DescribeRequest
-	(*DescribeResponse)(nil),        // 12: spur.DescribeResponse
-	(*GetRepoRequest)(nil),          // 13: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),         // 14: spur.GetRepoResponse
-	(*ListReposRequest)(nil),        // 15: spur.ListReposRequest
-	(*ListReposResponse)(nil),       // 16: spur.ListReposResponse
-	(*ListReadableRequest)(nil),     // 17: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),    // 18: spur.ListReadableResponse
-	(*GetTeamRequest)(nil),          // 19: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 20: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 21: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 22: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 23: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 24: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 25: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 26: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 27: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 28: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 29: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 30: spur.PinRequest
-	(*GetMapRequest)(nil),           // 31: spur.GetMapRequest
-	(*Map)(nil),                     // 32: spur.Map
-	(*RepairTreeRequest)(nil),       // 33: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 34: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 35: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 36: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 37: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 38: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 39: spur.AccessPage
-	(*PastWord)(nil),                // 40: spur.PastWord
-	(*FollowRequest)(nil),           // 41: spur.FollowRequest
-	(*Updates)(nil),                 // 42: spur.Updates
-	(*Reports)(nil),                 // 43: spur.Reports
-	(*Feeders)(nil),                 // 44: spur.Feeders
-	(*NodeReport)(nil),              // 45: spur.NodeReport
-	(*ReplicaReport)(nil),           // 46: spur.ReplicaReport
-	(*Assignment)(nil),              // 47: spur.Assignment
-	(*SlicesRequest)(nil),           // 48: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 49: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 50: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 51: spur.PaceRequest
-	(*PaceResponse)(nil),            // 52: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 53: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 54: spur.EtcdMember
-	(*NodeStatus)(nil),              // 55: spur.NodeStatus
-	nil,                             // 56: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 57: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 58: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                 // 59: spur.Cluster
-	(*View)(nil),                    // 60: spur.View
-	(*Repo)(nil),                    // 61: spur.Repo
-	(*BundleRef)(nil),               // 62: spur.BundleRef
-	(*StoreMarker)(nil),             // 63: spur.StoreMarker
-	(*SetTeam)(nil),                 // 64: spur.SetTeam
-	(*FormerName)(nil),              // 65: spur.FormerName
-	(*AddToken)(nil),                // 66: spur.AddToken
-	(*Node)(nil),                    // 67: spur.Node
-	(*Placement)(nil),               // 68: spur.Placement
-	(*LostPush)(nil),                // 69: spur.LostPush
-	(*Checkpoint)(nil),              // 70: spur.Checkpoint
-	(*Renewal)(nil),                 // 71: spur.Renewal
-	(*Update)(nil),                  // 72: spur.Update
-	(*Command)(nil),                 // 73: spur.Command
-	(*Run)(nil),                     // 74: spur.Run
-	(*Result)(nil),                  // 75: spur.Result
-	(*Commit)(nil),                  // 76: spur.Commit
+	(PushState)(0),                  // 0: spur.PushState
+	(*RunBytes)(nil),                // 1: spur.RunBytes
+	(*Empty)(nil),                   // 2: spur.Empty
+	(*Credentials)(nil),             // 3: spur.Credentials
+	(*IdentifyRequest)(nil),         // 4: spur.IdentifyRequest
+	(*IdentifyResponse)(nil),        // 5: spur.IdentifyResponse
+	(*TokenOwner)(nil),              // 6: spur.TokenOwner
+	(*BeginRequest)(nil),            // 7: spur.BeginRequest
+	(*BeginResponse)(nil),           // 8: spur.BeginResponse
+	(*Lag)(nil),                     // 9: spur.Lag
+	(*Behind)(nil),                  // 10: spur.Behind
+	(*RepoName)(nil),                // 11: spur.RepoName
+	(*DescribeRequest)(nil),         // 12: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 13: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 14: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 15: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 16: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 17: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 18: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 19: spur.ListReadableResponse
+	(*GetTeamRequest)(nil),          // 20: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 21: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 22: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 23: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 24: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 25: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 26: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 27: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 28: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 29: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 30: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 31: spur.PinRequest
+	(*GetMapRequest)(nil),           // 32: spur.GetMapRequest
+	(*Map)(nil),                     // 33: spur.Map
+	(*RepairTreeRequest)(nil),       // 34: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 35: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 36: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 37: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 38: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 39: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 40: spur.AccessPage
+	(*PastWord)(nil),                // 41: spur.PastWord
+	(*FollowRequest)(nil),           // 42: spur.FollowRequest
+	(*Updates)(nil),                 // 43: spur.Updates
+	(*Reports)(nil),                 // 44: spur.Reports
+	(*Feeders)(nil),                 // 45: spur.Feeders
+	(*NodeReport)(nil),              // 46: spur.NodeReport
+	(*ReplicaReport)(nil),           // 47: spur.ReplicaReport
+	(*Assignment)(nil),              // 48: spur.Assignment
+	(*SlicesRequest)(nil),           // 49: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 50: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 51: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 52: spur.PaceRequest
+	(*PaceResponse)(nil),            // 53: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 54: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 55: spur.EtcdMember
+	(*NodeStatus)(nil),              // 56: spur.NodeStatus
+	nil,                             // 57: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 58: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 59: spur.ReplicaReport.PushesEntry
+	nil,                             // 60: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                 // 61: spur.Cluster
+	(*View)(nil),                    // 62: spur.View
+	(*Repo)(nil),                    // 63: spur.Repo
+	(*BundleRef)(nil),               // 64: spur.BundleRef
+	(*StoreMarker)(nil),             // 65: spur.StoreMarker
+	(*SetTeam)(nil),                 // 66: spur.SetTeam
+	(*FormerName)(nil),              // 67: spur.FormerName
+	(*AddToken)(nil),                // 68: spur.AddToken
+	(*Node)(nil),                    // 69: spur.Node
+	(*Placement)(nil),               // 70: spur.Placement
+	(*LostPush)(nil),                // 71: spur.LostPush
+	(*Checkpoint)(nil),              // 72: spur.Checkpoint
+	(*Renewal)(nil),                 // 73: spur.Renewal
+	(*Update)(nil),                  // 74: spur.Update
+	(*Command)(nil),                 // 75: spur.Command
+	(*Run)(nil),                     // 76: spur.Run
+	(*Result)(nil),                  // 77: spur.Result
+	(*Commit)(nil),                  // 78: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
-	5,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
-	2,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	59, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	60, // 3: spur.BeginResponse.view:type_name -> spur.View
-	8,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
-	10, // 5: spur.BeginResponse.named:type_name -> spur.RepoName
-	9,  // 6: spur.Lag.behind:type_name -> spur.Behind
-	10, // 7: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	2,  // 8: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	59, // 9: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	61, // 10: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	62, // 11: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	63, // 12: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	61, // 13: spur.ListReposResponse.repos:type_name -> spur.Repo
-	56, // 14: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	2,  // 15: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	61, // 16: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	57, // 17: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	64, // 18: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	65, // 19: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	66, // 20: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	28, // 21: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	59, // 22: spur.Map.cluster:type_name -> spur.Cluster
-	67, // 23: spur.Map.nodes:type_name -> spur.Node
-	68, // 24: spur.Map.placements:type_name -> spur.Placement
-	69, // 25: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	70, // 26: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	71, // 27: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	63, // 28: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	40, // 29: spur.AccessPage.history:type_name -> spur.PastWord
-	72, // 30: spur.Updates.list:type_name -> spur.Update
-	45, // 31: spur.Reports.list:type_name -> spur.NodeReport
-	67, // 32: spur.NodeReport.node:type_name -> spur.Node
-	46, // 33: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	69, // 34: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	59, // 35: spur.Assignment.cluster:type_name -> spur.Cluster
-	62, // 36: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	58, // 37: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	59, // 38: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	8,  // 39: spur.ClusterStatus.lag:type_name -> spur.Lag
-	55, // 40: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	54, // 41: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	67, // 42: spur.NodeStatus.node:type_name -> spur.Node
-	6,  // 43: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	11, // 44: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	13, // 45: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	15, // 46: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	17, // 47: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	19, // 48: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	23, // 49: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	21, // 50: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	25, // 51: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	3,  // 52: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	27, // 53: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	31, // 54: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	35, // 55: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	38, // 56: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	41, // 57: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 58: spur.Catalog.Health:input_type -> spur.Empty
-	73, // 59: spur.Catalog.Submit:input_type -> spur.Command
-	27, // 60: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	30, // 61: spur.Catalog.Pin:input_type -> spur.PinRequest
-	43, // 62: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 63: spur.Catalog.Status:input_type -> spur.Empty
-	51, // 64: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	33, // 65: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	34, // 66: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	37, // 67: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	73, // 68: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	30, // 69: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	27, // 70: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	48, // 71: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	74, // 72: spur.Trees.ReadRun:input_type -> spur.Run
-	7,  // 73: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	12, // 74: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	14, // 75: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	16, // 76: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	18, // 77: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	20, // 78: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	24, // 79: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	22, // 80: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	26, // 81: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	4,  // 82: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	1,  // 83: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	32, // 84: spur.Catalog.GetMap:output_type -> spur.Map
-	36, // 85: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	39, // 86: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	42, // 87: spur.Catalog.Follow:output_type -> spur.Updates
-	53, // 88: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	75, // 89: spur.Catalog.Submit:output_type -> spur.Result
-	29, // 90: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	1,  // 91: spur.Catalog.Pin:output_type -> spur.Empty
-	44, // 92: spur.Catalog.Report:output_type -> spur.Feeders
-	50, // 93: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	52, // 94: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	76, // 95: spur.Catalog.RepairTree:output_type -> spur.Commit
-	34, // 96: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	1,  // 97: spur.Catalog.FindObject:output_type -> spur.Empty
-	75, // 98: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	1,  // 99: spur.Catalog.RelayPin:output_type -> spur.Empty
-	29, // 100: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	49, // 101: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 102: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	73, // [73:103] is the sub-list for method output_type
-	43, // [43:73] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	6,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
+	3,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	61, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	62, // 3: spur.BeginResponse.view:type_name -> spur.View
+	9,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
+	11, // 5: spur.BeginResponse.named:type_name -> spur.RepoName
+	10, // 6: spur.Lag.behind:type_name -> spur.Behind
+	11, // 7: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	3,  // 8: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	61, // 9: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	63, // 10: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	64, // 11: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	65, // 12: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	63, // 13: spur.ListReposResponse.repos:type_name -> spur.Repo
+	57, // 14: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	3,  // 15: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	63, // 16: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	58, // 17: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	66, // 18: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	67, // 19: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	68, // 20: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	29, // 21: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	61, // 22: spur.Map.cluster:type_name -> spur.Cluster
+	69, // 23: spur.Map.nodes:type_name -> spur.Node
+	70, // 24: spur.Map.placements:type_name -> spur.Placement
+	71, // 25: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	72, // 26: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	73, // 27: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	65, // 28: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	41, // 29: spur.AccessPage.history:type_name -> spur.PastWord
+	74, // 30: spur.Updates.list:type_name -> spur.Update
+	46, // 31: spur.Reports.list:type_name -> spur.NodeReport
+	69, // 32: spur.NodeReport.node:type_name -> spur.Node
+	47, // 33: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	59, // 34: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	71, // 35: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	61, // 36: spur.Assignment.cluster:type_name -> spur.Cluster
+	64, // 37: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	60, // 38: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	61, // 39: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	9,  // 40: spur.ClusterStatus.lag:type_name -> spur.Lag
+	56, // 41: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	55, // 42: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	69, // 43: spur.NodeStatus.node:type_name -> spur.Node
+	0,  // 44: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	7,  // 45: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	12, // 46: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	14, // 47: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	16, // 48: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	18, // 49: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	20, // 50: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	24, // 51: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	22, // 52: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26, // 53: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	4,  // 54: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	28, // 55: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	32, // 56: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	36, // 57: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	39, // 58: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	42, // 59: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	2,  // 60: spur.Catalog.Health:input_type -> spur.Empty
+	75, // 61: spur.Catalog.Submit:input_type -> spur.Command
+	28, // 62: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	31, // 63: spur.Catalog.Pin:input_type -> spur.PinRequest
+	44, // 64: spur.Catalog.Report:input_type -> spur.Reports
+	2,  // 65: spur.Catalog.Status:input_type -> spur.Empty
+	52, // 66: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	34, // 67: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	35, // 68: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	38, // 69: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	75, // 70: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	31, // 71: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	28, // 72: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	49, // 73: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	76, // 74: spur.Trees.ReadRun:input_type -> spur.Run
+	8,  // 75: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	13, // 76: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	15, // 77: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	17, // 78: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	19, // 79: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	21, // 80: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	25, // 81: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	23, // 82: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27, // 83: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	5,  // 84: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	2,  // 85: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	33, // 86: spur.Catalog.GetMap:output_type -> spur.Map
+	37, // 87: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	40, // 88: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	43, // 89: spur.Catalog.Follow:output_type -> spur.Updates
+	54, // 90: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	77, // 91: spur.Catalog.Submit:output_type -> spur.Result
+	30, // 92: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	2,  // 93: spur.Catalog.Pin:output_type -> spur.Empty
+	45, // 94: spur.Catalog.Report:output_type -> spur.Feeders
+	51, // 95: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	53, // 96: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	78, // 97: spur.Catalog.RepairTree:output_type -> spur.Commit
+	35, // 98: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	2,  // 99: spur.Catalog.FindObject:output_type -> spur.Empty
+	77, // 100: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	2,  // 101: spur.Catalog.RelayPin:output_type -> spur.Empty
+	30, // 102: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	50, // 103: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	1,  // 104: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	75, // [75:105] is the sub-list for method output_type
+	45, // [45:75] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -4517,13 +4568,14 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   59,
+			NumEnums:      1,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
 		GoTypes:           file_cluster_proto_goTypes,
 		DependencyIndexes: file_cluster_proto_depIdxs,
+		EnumInfos:         file_cluster_proto_enumTypes,
 		MessageInfos:      file_cluster_proto_msgTypes,
 	}.Build()
 	File_cluster_proto = out.File

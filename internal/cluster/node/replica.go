@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -271,8 +270,8 @@ func (r *replica) report() *wire.ReplicaReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return &wire.ReplicaReport{
-		Shard: r.number, Received: r.received.Load(), Unstaged: slices.Sorted(maps.Keys(r.unstaged)), Applied: r.applied.Load(),
+		Shard: r.number, Received: r.received.Load(), Pushes: r.pushStates(), Applied: r.applied.Load(),
 		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes, UnderWay: r.underWay(), Lacking: r.lacking(),
+		OutdatedBytes: stats.OutdatedBytes,
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -61,15 +60,4 @@ func (r *replica) borrowOnce(s *staging) error {
 		return err
 	}
 	return r.borrowFromTwins(s)
-}
-
-// lacking returns the pending pushes whose content could not all be borrowed. The caller holds mu.
-func (r *replica) lacking() (seqs []uint64) {
-	for seq, s := range r.pending {
-		if s.lacks.Load() {
-			seqs = append(seqs, seq)
-		}
-	}
-	slices.Sort(seqs)
-	return seqs
 }

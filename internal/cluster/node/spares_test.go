@@ -62,7 +62,7 @@ func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
 	r.stage([]*wire.Push{push})
 	r.mu.Unlock()
 	r.tasks.Wait()
-	require.Empty(t, r.report().Unstaged)
+	require.Contains(t, []wire.PushState{wire.PushState_STAGED, wire.PushState_LACKS_CONTENT}, r.report().Pushes[push.Seq])
 	return r, push
 }
 
@@ -80,11 +80,11 @@ func TestAPushIsStagedOnlyOnceItHasBorrowedItsContent(t *testing.T) {
 	require.NoError(t, aside.Move(h.dir))
 
 	r, push := stageByID(t, h, content)
-	require.Empty(t, r.report().Lacking)
+	require.Empty(t, r.report().Pushes)
 	require.NoError(t, r.engine.Apply(firstStep(push)), "the step has nothing left to index")
 }
 
 func TestAReplicaSaysThatItLacksAPushsContent(t *testing.T) {
 	r, push := stageByID(t, newTestHost(t), "needle\n")
-	require.Equal(t, []uint64{push.Seq}, r.report().Lacking)
+	require.Equal(t, map[uint64]wire.PushState{push.Seq: wire.PushState_LACKS_CONTENT}, r.report().Pushes)
 }

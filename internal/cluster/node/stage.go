@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -186,15 +185,21 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	return nil
 }
 
-// underWay returns the unstaged pushes that aren't failing, in order. The caller holds mu.
-func (r *replica) underWay() (seqs []uint64) {
-	for seq, s := range r.unstaged {
-		if !s.failing.Load() {
-			seqs = append(seqs, seq)
+// pushStates returns ReplicaReport.pushes. The caller holds mu.
+func (r *replica) pushStates() map[uint64]wire.PushState {
+	states := map[uint64]wire.PushState{}
+	for seq, s := range r.pending {
+		if s.lacks.Load() {
+			states[seq] = wire.PushState_LACKS_CONTENT
 		}
 	}
-	slices.Sort(seqs)
-	return seqs
+	for seq, s := range r.unstaged {
+		states[seq] = wire.PushState_UNDER_WAY
+		if s.failing.Load() {
+			states[seq] = wire.PushState_FAILING
+		}
+	}
+	return states
 }
 
 func (r *replica) finish(s *staging) {

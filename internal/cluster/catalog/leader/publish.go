@@ -79,32 +79,41 @@ func (s *survey) progress(push *state.Pending) staging {
 		if len(replicas) == 0 {
 			replicas = s.catchingUp(shard)
 		}
-		done, lacking, atWork := 0, 0, 0
-		for _, replica := range replicas {
-			_, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq)
-			_, underWay := slices.BinarySearch(replica.GetUnderWay(), push.Push.Seq)
-			_, lacksContent := slices.BinarySearch(replica.GetLacking(), push.Push.Seq)
-			switch {
-			case underWay:
-				least = min(least, twinUnderWay)
-				atWork++
-			case lacksContent:
-				lacking++
-			case waiting || replica.GetReceived() < push.AcceptedEpoch:
-				least = min(least, twinHindered)
-			default:
-				done++
-			}
-		}
-		// A twin may be borrowing what the others lack. If none is, only publishing the push can show it to be lost.
-		if atWork == 0 {
-			done += lacking
-		}
-		if done == 0 && len(replicas) > 0 {
-			return unstaged
+		least = min(least, progressOn(replicas, push))
+		if least == unstaged {
+			break
 		}
 	}
 	return least
+}
+
+// progressOn returns the progress that some replicas of one shard have made with a push.
+func progressOn(replicas []*wire.ReplicaReport, push *state.Pending) staging {
+	if len(replicas) == 0 {
+		return staged
+	}
+	some := func(wanted wire.PushState) bool {
+		return slices.ContainsFunc(replicas, func(replica *wire.ReplicaReport) bool { return stateOf(replica, push) == wanted })
+	}
+	switch {
+	// A twin may be borrowing what the others lack. If none is, only publishing the push can show it to be lost.
+	case !some(wire.PushState_STAGED) && (!some(wire.PushState_LACKS_CONTENT) || some(wire.PushState_UNDER_WAY)):
+		return unstaged
+	case some(wire.PushState_UNDER_WAY):
+		return twinUnderWay
+	case some(wire.PushState_FAILING):
+		return twinHindered
+	}
+	return staged
+}
+
+// stateOf counts a replica that hasn't heard of a push as failing.
+func stateOf(replica *wire.ReplicaReport, push *state.Pending) wire.PushState {
+	reported := replica.GetPushes()[push.Push.Seq]
+	if reported == wire.PushState_STAGED && replica.GetReceived() < push.AcceptedEpoch {
+		return wire.PushState_FAILING
+	}
+	return reported
 }
 
 // catchingUp returns the reports of a shard's replicas that need only time for the pushes that were
@@ -112,12 +121,22 @@ func (s *survey) progress(push *state.Pending) staging {
 func (s *survey) catchingUp(shard uint32) (reports []*wire.ReplicaReport) {
 	for _, n := range s.roster.placed[shard] {
 		replica := n.replicas[shard]
-		isAtWork := len(replica.GetUnderWay()) > 0 && len(replica.UnderWay) == len(replica.Unstaged)
-		if isAtWork && !s.isDown(n) {
+		if isAtWork(replica) && !s.isDown(n) {
 			reports = append(reports, replica)
 		}
 	}
 	return reports
+}
+
+// isAtWork reports whether a replica has pushes under way, and none that fails.
+func isAtWork(replica *wire.ReplicaReport) (atWork bool) {
+	for _, reported := range replica.GetPushes() {
+		if reported == wire.PushState_FAILING {
+			return false
+		}
+		atWork = atWork || reported == wire.PushState_UNDER_WAY
+	}
+	return atWork
 }
 
 // visible returns the newest epoch at which searches won't have to wait for the log.

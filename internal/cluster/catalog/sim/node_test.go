@@ -82,22 +82,27 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	for _, u := range updates {
 		maps.Copy(known, touching(n.world, u, shard))
 	}
-	report := &wire.ReplicaReport{Shard: shard, Received: n.meta().Epoch}
+	report := &wire.ReplicaReport{Shard: shard, Received: n.meta().Epoch, Pushes: map[uint64]wire.PushState{}}
 	for _, seq := range slices.Sorted(maps.Keys(known)) {
 		if _, done := r.staged[seq]; !done && n.stuck != nil && n.stuck(known[seq]) {
-			report.Unstaged = append(report.Unstaged, seq)
+			report.Pushes[seq] = wire.PushState_FAILING
 			if n.onlySlow {
-				report.UnderWay = append(report.UnderWay, seq)
+				report.Pushes[seq] = wire.PushState_UNDER_WAY
 			}
 		} else if !done {
 			r.staged[seq] = slices.DeleteFunc(slices.Clone(n.get(known[seq].Bundles[0].Object).([]op)), func(o op) bool { return shardOf(o.blob) != shard })
 		}
 	}
 	if n.lacksContent {
-		report.Lacking = slices.Sorted(maps.Keys(r.staged))
+		for seq := range r.staged {
+			report.Pushes[seq] = wire.PushState_LACKS_CONTENT
+		}
+	}
+	isUnstaged := func(seq uint64) bool {
+		return report.Pushes[seq] == wire.PushState_FAILING || report.Pushes[seq] == wire.PushState_UNDER_WAY
 	}
 	for _, u := range updates {
-		if slices.ContainsFunc(u.Published, func(seq uint64) bool { return slices.Contains(report.Unstaged, seq) }) {
+		if slices.ContainsFunc(u.Published, isUnstaged) {
 			break
 		}
 		n.apply(r, u, shard)
