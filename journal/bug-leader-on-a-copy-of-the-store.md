@@ -14,7 +14,9 @@ The leader checks the marker after it has found a push's objects, and after each
 An archive now stands in for a lost marker only if it has no gap. The note of an adoption is deleted once the new marker is logged.
 
 At first any other stamp meant a copy, and a marker that couldn't be read meant waiting. The campaign of damage overwrote one of the marker's objects and made the other fail, and pushes stopped for good.
-An object whose bytes have changed now counts as lost, and so does one that a working store fails to give.
+An object whose bytes have changed now counts as lost, and so does one that the store fails to give both before and after a probe. Without that probe, a tester of the store's fixes got a copy through by failing the store for 5 seconds.
+
+A tester of the core then ran an S3 server that gives the present as `Last-Modified`, and the leader started again every 4 seconds. So another stamp now counts only if it is still the same a second later. If it has moved on, the catalog warns, and goes by the marker alone.
 
 | Option | Why not |
 |---|---|
@@ -25,9 +27,9 @@ An object whose bytes have changed now counts as lost, and so does one that a wo
 
 **What can't be told.** A lone leader whose store is swapped for a copy that lacks nothing has seen just what a move looks like, and goes on. Every acknowledged push is then in the copy, and the old store is refused.
 A snapshot of the whole disk keeps the ctimes. Every call then gives what the real store would after losing its newest objects, so the earlier rule is all that is left: the archive must reach the snapshot horizon.
-Only a copy's newest objects are looked for, since all would take a listing of the whole store. So the manual says to finish a copy after the cluster has stopped.
+The same holds for a copy that has lost both objects of the marker. Only a copy's newest objects are looked for, since all would take a listing of the whole store. So the manual says to finish a copy after the cluster has stopped.
 
 **Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
-`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…` and `TestAStoreIsMoved`.
+`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.
 
-**Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one a second. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.
+**Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one after each object. On a store that takes 3 seconds for each request, a tester of the operator's tools saw a push go from 5 to 7 seconds to 12 to 14. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.

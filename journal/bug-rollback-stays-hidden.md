@@ -10,21 +10,23 @@ One cache can stop the cluster no more easily than before: the note must pass it
 **Fix, for a crash.** The note is written as entries arrive. The access table's file now names its history and writer too, and counts if it is the newer of the two. Neither is synced, so a power cut still hides what the kernel had yet to write.
 
 **Fix, for the time until a process reports.** With the shard processes down, a cluster that was rolled back and one that was only restarted are the same in every byte that a running process can read. So they must answer alike.
-The first attempt stopped there, and called a fix impossible. But both may answer 503. A catalog that starts now asks every shard process to find its newest entry in the log, and until then answers only the admin, whose rights aren't in the log.
+The first attempt stopped there, and called a fix impossible. But both may answer 503. A catalog that starts now asks every shard process to find its newest entry in the log, and until then lets only the admin read, whose rights aren't in the log.
 It goes on when all have, or 3 seconds after the first. A process that can't find its entry stops the cluster instead.
+A tester of the store's fixes found two faults in that. Such a process objected only through the log, so it passed for a dead one while the log took no write; it now tells the catalog outright. And a new gateway was ready while users were still refused.
 
 | Option | Why not |
 |---|---|
 | Wait for all processes | One dead cache would stop the cluster |
 | Go on after some time with none | The leak would only begin later |
-| Let push tokens through | A revoked one could write. Pushes still need no shard, unless every catalog has restarted meanwhile too, and the admin's never do |
+| Hold push tokens back too | Tried, and undone. A tester of the core restarted the catalogs with all shards down, and pushes failed, which are promised to need no shard |
 | Have the leader count reports, and say so in the log | A restarted catalog would wait for an election and a gateway, and with a full etcd for good |
 | Wait only if the store [is a copy](bug-leader-on-a-copy-of-the-store.md) | A snapshot of the disk, or `rsync` over the old files, would pass |
 | Have each revocation synced on the shards' disks before it is answered | A cache could then hold up a revocation, and the shards may be down again at the start |
 
 **What can't be told.** If each process that is up within those 3 seconds has an old or an empty disk too, then every disk in the running cluster is an old copy. That passes for a restart, until a newer one is back.
+With no shard process up, a revoked push token can't be told from a good one, whose push must be taken. It can read nothing, and its pushes stay after the recovery.
 
-**Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsAnswersOnlyTheAdminUntil…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
+**Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 
 **Cost.** 10 bytes in each update, and one unsynced write of a sector for each tick that a shard process gets, where there was one a second.
 A catalog calls each shard process once when it starts. If one is dead, that catalog answers users 3 seconds later, and if all are, not until one is back. The other catalogs answer meanwhile.

@@ -23,6 +23,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LogVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log lacks that entry.
+	RolledBack    bool `protobuf:"varint,1,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogVerdict) Reset() {
+	*x = LogVerdict{}
+	mi := &file_feeder_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogVerdict) ProtoMessage() {}
+
+func (x *LogVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_feeder_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogVerdict.ProtoReflect.Descriptor instead.
+func (*LogVerdict) Descriptor() ([]byte, []int) {
+	return file_feeder_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LogVerdict) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
 // Tick holds consecutive updates, or none as a sign of life.
 type Tick struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -35,7 +80,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +92,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +105,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{0}
+	return file_feeder_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Tick) GetUpdates() []*Update {
@@ -89,7 +134,7 @@ type StoredSlice struct {
 
 func (x *StoredSlice) Reset() {
 	*x = StoredSlice{}
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +146,7 @@ func (x *StoredSlice) String() string {
 func (*StoredSlice) ProtoMessage() {}
 
 func (x *StoredSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +159,7 @@ func (x *StoredSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSlice.ProtoReflect.Descriptor instead.
 func (*StoredSlice) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{1}
+	return file_feeder_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredSlice) GetObject() string {
@@ -148,7 +193,7 @@ type SliceRequest struct {
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +205,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +218,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{2}
+	return file_feeder_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SliceRequest) GetBundle() *BundleRef {
@@ -202,7 +247,7 @@ type SliceResponse struct {
 
 func (x *SliceResponse) Reset() {
 	*x = SliceResponse{}
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +259,7 @@ func (x *SliceResponse) String() string {
 func (*SliceResponse) ProtoMessage() {}
 
 func (x *SliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +272,7 @@ func (x *SliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceResponse.ProtoReflect.Descriptor instead.
 func (*SliceResponse) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{3}
+	return file_feeder_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SliceResponse) GetData() []byte {
@@ -262,7 +307,7 @@ type Briefing struct {
 
 func (x *Briefing) Reset() {
 	*x = Briefing{}
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +319,7 @@ func (x *Briefing) String() string {
 func (*Briefing) ProtoMessage() {}
 
 func (x *Briefing) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +332,7 @@ func (x *Briefing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Briefing.ProtoReflect.Descriptor instead.
 func (*Briefing) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{4}
+	return file_feeder_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Briefing) GetAssignment() *Assignment {
@@ -329,7 +374,11 @@ var File_feeder_proto protoreflect.FileDescriptor
 
 const file_feeder_proto_rawDesc = "" +
 	"\n" +
-	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"Y\n" +
+	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"-\n" +
+	"\n" +
+	"LogVerdict\x12\x1f\n" +
+	"\vrolled_back\x18\x01 \x01(\bR\n" +
+	"rolledBack\"Y\n" +
 	"\x04Tick\x12&\n" +
 	"\aupdates\x18\x01 \x03(\v2\f.spur.UpdateR\aupdates\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.spur.StoredSliceR\x06slices\"O\n" +
@@ -355,10 +404,10 @@ const file_feeder_proto_rawDesc = "" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +
 	"\tReadSlice\x12\x12.spur.SliceRequest\x1a\x13.spur.SliceResponse\x12-\n" +
-	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x012g\n" +
+	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x012l\n" +
 	"\x06Tables\x127\n" +
-	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12$\n" +
-	"\bCheckLog\x12\v.spur.Empty\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12)\n" +
+	"\bCheckLog\x12\v.spur.Empty\x1a\x10.spur.LogVerdictB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_feeder_proto_rawDescOnce sync.Once
@@ -372,37 +421,38 @@ func file_feeder_proto_rawDescGZIP() []byte {
 	return file_feeder_proto_rawDescData
 }
 
-var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_feeder_proto_goTypes = []any{
-	(*Tick)(nil),             // 0: spur.Tick
-	(*StoredSlice)(nil),      // 1: spur.StoredSlice
-	(*SliceRequest)(nil),     // 2: spur.SliceRequest
-	(*SliceResponse)(nil),    // 3: spur.SliceResponse
-	(*Briefing)(nil),         // 4: spur.Briefing
-	(*Update)(nil),           // 5: spur.Update
-	(*BundleRef)(nil),        // 6: spur.BundleRef
-	(*Assignment)(nil),       // 7: spur.Assignment
-	(*FollowRequest)(nil),    // 8: spur.FollowRequest
-	(*NodeReport)(nil),       // 9: spur.NodeReport
-	(*GetAccessRequest)(nil), // 10: spur.GetAccessRequest
-	(*Empty)(nil),            // 11: spur.Empty
-	(*AccessPage)(nil),       // 12: spur.AccessPage
+	(*LogVerdict)(nil),       // 0: spur.LogVerdict
+	(*Tick)(nil),             // 1: spur.Tick
+	(*StoredSlice)(nil),      // 2: spur.StoredSlice
+	(*SliceRequest)(nil),     // 3: spur.SliceRequest
+	(*SliceResponse)(nil),    // 4: spur.SliceResponse
+	(*Briefing)(nil),         // 5: spur.Briefing
+	(*Update)(nil),           // 6: spur.Update
+	(*BundleRef)(nil),        // 7: spur.BundleRef
+	(*Assignment)(nil),       // 8: spur.Assignment
+	(*FollowRequest)(nil),    // 9: spur.FollowRequest
+	(*NodeReport)(nil),       // 10: spur.NodeReport
+	(*GetAccessRequest)(nil), // 11: spur.GetAccessRequest
+	(*Empty)(nil),            // 12: spur.Empty
+	(*AccessPage)(nil),       // 13: spur.AccessPage
 }
 var file_feeder_proto_depIdxs = []int32{
-	5,  // 0: spur.Tick.updates:type_name -> spur.Update
-	1,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
-	6,  // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
-	7,  // 3: spur.Briefing.assignment:type_name -> spur.Assignment
-	8,  // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
-	2,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
-	9,  // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
-	10, // 7: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
-	11, // 8: spur.Tables.CheckLog:input_type -> spur.Empty
-	0,  // 9: spur.Feeder.Follow:output_type -> spur.Tick
-	3,  // 10: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
-	4,  // 11: spur.Feeder.Brief:output_type -> spur.Briefing
-	12, // 12: spur.Tables.GetAccess:output_type -> spur.AccessPage
-	11, // 13: spur.Tables.CheckLog:output_type -> spur.Empty
+	6,  // 0: spur.Tick.updates:type_name -> spur.Update
+	2,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
+	7,  // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
+	8,  // 3: spur.Briefing.assignment:type_name -> spur.Assignment
+	9,  // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
+	3,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
+	10, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
+	11, // 7: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
+	12, // 8: spur.Tables.CheckLog:input_type -> spur.Empty
+	1,  // 9: spur.Feeder.Follow:output_type -> spur.Tick
+	4,  // 10: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
+	5,  // 11: spur.Feeder.Brief:output_type -> spur.Briefing
+	13, // 12: spur.Tables.GetAccess:output_type -> spur.AccessPage
+	0,  // 13: spur.Tables.CheckLog:output_type -> spur.LogVerdict
 	9,  // [9:14] is the sub-list for method output_type
 	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -423,7 +473,7 @@ func file_feeder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feeder_proto_rawDesc), len(file_feeder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -216,8 +216,8 @@ const (
 // Tables is served by shard processes, from their own access tables. An empty page is a sign of life.
 type TablesClient interface {
 	GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AccessPage], error)
-	// CheckLog succeeds once the process has found in the log the newest entry that it was ever given.
-	CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// CheckLog has the process look in the log for the newest entry that it was ever given.
+	CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LogVerdict, error)
 }
 
 type tablesClient struct {
@@ -247,9 +247,9 @@ func (c *tablesClient) GetAccess(ctx context.Context, in *GetAccessRequest, opts
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tables_GetAccessClient = grpc.ServerStreamingClient[AccessPage]
 
-func (c *tablesClient) CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *tablesClient) CheckLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LogVerdict, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(LogVerdict)
 	err := c.cc.Invoke(ctx, Tables_CheckLog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -264,8 +264,8 @@ func (c *tablesClient) CheckLog(ctx context.Context, in *Empty, opts ...grpc.Cal
 // Tables is served by shard processes, from their own access tables. An empty page is a sign of life.
 type TablesServer interface {
 	GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error
-	// CheckLog succeeds once the process has found in the log the newest entry that it was ever given.
-	CheckLog(context.Context, *Empty) (*Empty, error)
+	// CheckLog has the process look in the log for the newest entry that it was ever given.
+	CheckLog(context.Context, *Empty) (*LogVerdict, error)
 	mustEmbedUnimplementedTablesServer()
 }
 
@@ -279,7 +279,7 @@ type UnimplementedTablesServer struct{}
 func (UnimplementedTablesServer) GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error {
 	return status.Error(codes.Unimplemented, "method GetAccess not implemented")
 }
-func (UnimplementedTablesServer) CheckLog(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedTablesServer) CheckLog(context.Context, *Empty) (*LogVerdict, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckLog not implemented")
 }
 func (UnimplementedTablesServer) mustEmbedUnimplementedTablesServer() {}

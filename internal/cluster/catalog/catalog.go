@@ -155,6 +155,8 @@ type replica struct {
 	late         lateObjects
 	questions    singleflight.Group
 	ailment      ailment
+	// storeKeepsTimes is nil until a stamp that differs has given cause to find out.
+	storeKeepsTimes atomic.Pointer[bool]
 	// lastBackup is as in wire.ClusterStatus.
 	lastBackup atomic.Int64
 	// witnessed is set once the shard processes have had their chance to report a rollback.

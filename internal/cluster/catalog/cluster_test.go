@@ -61,14 +61,16 @@ type cluster struct {
 	undeletable sync.Map
 	// unreadable holds the names for which it fails their reads.
 	unreadable sync.Map
+	// stampsAreNow makes it give the present as every stamp.
+	stampsAreNow atomic.Bool
 	// archiveUnlistable makes it fail their listings of the archive.
 	archiveUnlistable atomic.Bool
 	// archiveListing holds up their listings of the archive.
 	archiveListing gate
 	// deletedBy holds, by name, the member that deleted an object.
 	deletedBy sync.Map
-	// silent holds the addresses of the shard processes that answer no catalog.
-	silent sync.Map
+	// silent holds the addresses of the shard processes that answer no catalog, and objecting of those that say that the log was rolled back.
+	silent, objecting sync.Map
 	// visible is the newest visible epoch in the log.
 	visible atomic.Uint64
 	stubs   []wire.CatalogClient
@@ -86,6 +88,8 @@ type member struct {
 	heads, calls               atomic.Int64
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
+	// onPut, if set, is told the kind of each object that it stores.
+	onPut atomic.Pointer[func(kind string)]
 	// remounted, if set, has taken the place of the store that it started with.
 	remounted atomic.Pointer[memstore.Store]
 }
@@ -199,22 +203,23 @@ func (p peer) Pace(ctx context.Context, req *wire.PaceRequest, _ ...grpc.CallOpt
 	return p.to.server.Load().Pace(ctx, req)
 }
 
-// shardProcess confirms every log, unless its address is among the silent.
+// shardProcess confirms every log, unless its address is among the silent or the objecting.
 type shardProcess struct {
 	wire.TablesClient
-	silent  *sync.Map
-	address string
+	silent, objecting *sync.Map
+	address           string
 }
 
 func (c *cluster) dialTables(address string) wire.TablesClient {
-	return shardProcess{silent: &c.silent, address: address}
+	return shardProcess{silent: &c.silent, objecting: &c.objecting, address: address}
 }
 
-func (p shardProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
+func (p shardProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.LogVerdict, error) {
 	if _, silent := p.silent.Load(p.address); silent {
 		return nil, syscall.ECONNREFUSED
 	}
-	return &wire.Empty{}, nil
+	_, objects := p.objecting.Load(p.address)
+	return &wire.LogVerdict{RolledBack: objects}, nil
 }
 
 // memberStore is the store as one member reaches it.
@@ -258,6 +263,9 @@ func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64
 	if s.m.storeFull.Load() || s.m.cutFromStore.Load() || s.m.cannotCheckpoint.Load() && cluster != objstore.Archive {
 		return "", syscall.ENOSPC
 	}
+	if hook := s.m.onPut.Load(); hook != nil {
+		(*hook)(kind)
+	}
 	return s.mounted().Put(ctx, cluster, kind, begun, data)
 }
 
@@ -277,7 +285,11 @@ func (s memberStore) Stamp(ctx context.Context, name string) (int64, error) {
 	if s.failsFor(name) {
 		return 0, syscall.EIO
 	}
-	return s.mounted().Stamp(ctx, name)
+	stamp, err := s.mounted().Stamp(ctx, name)
+	if s.m.stampsAreNow.Load() {
+		stamp = time.Now().Unix()
+	}
+	return stamp, err
 }
 
 // link is the log as one member reaches it.

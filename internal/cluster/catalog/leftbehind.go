@@ -37,7 +37,7 @@ func (r *replica) checkFitToLead(ctx context.Context) error {
 
 // checkCurrent returns nil if the store is the original, and has the object of the archive that the log last named.
 func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
-	if err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker); err != nil || meta.Archived == "" {
+	if err := r.checkOriginal(ctx, meta.StoreMarker); err != nil || meta.Archived == "" {
 		return err
 	}
 	return archive.Find(ctx, r.Store, meta.Archived)
@@ -67,8 +67,15 @@ func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, 
 	if meta.StoreMarker == nil || meta.LastPush == 0 {
 		return false, nil
 	}
-	// The store has just taken a new marker, so an old one that it fails to give is lost.
-	if err := archive.CheckOriginal(ctx, r.Store, meta.StoreMarker); !errors.Is(err, archive.ErrCopy) {
+	verdict := r.checkOriginal(ctx, meta.StoreMarker)
+	if verdict != nil && !errors.Is(verdict, archive.ErrCopy) {
+		// A marker is lost only if the store fails to give it before and after it has shown that it works.
+		if err := objstore.Probe(ctx, r.Store, meta.Cluster.Id); err != nil {
+			return false, err
+		}
+		verdict = r.checkOriginal(ctx, meta.StoreMarker)
+	}
+	if !errors.Is(verdict, archive.ErrCopy) {
 		// The snapshot horizon waits for the archive.
 		return own.Newest().Last < meta.SnapshotHorizon, ctx.Err()
 	}

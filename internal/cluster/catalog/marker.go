@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -42,11 +43,35 @@ func (r *replica) proveStore(ctx context.Context) error {
 // checkNotSwapped is for a marker that was stored in this leader's store. If a copy has taken
 // the place of that, the replica starts again, which ends its term.
 func (r *replica) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
-	err := archive.CheckOriginal(ctx, r.Store, marker)
+	err := r.checkOriginal(ctx, marker)
 	if errors.Is(err, archive.ErrCopy) {
 		r.fail(err)
 	}
 	return err
+}
+
+// checkOriginal is archive.CheckOriginal, but it goes by the marker alone in a store that keeps no times.
+func (r *replica) checkOriginal(ctx context.Context, marker *wire.StoreMarker) error {
+	keepsTimes := r.storeKeepsTimes.Load()
+	if keepsTimes != nil && !*keepsTimes {
+		return archive.CheckMarker(ctx, r.Store, marker)
+	}
+	verdict := archive.CheckOriginal(ctx, r.Store, marker)
+	if keepsTimes != nil || !errors.Is(verdict, archive.ErrCopy) {
+		return verdict
+	}
+	keeps, err := archive.KeepsTimes(ctx, r.Store, marker)
+	if err != nil {
+		return err
+	}
+	isFirst := r.storeKeepsTimes.CompareAndSwap(nil, &keeps)
+	if keeps {
+		return verdict
+	}
+	if isFirst {
+		slog.Warn("the object store gives a later time for an object at each look, so a fresh copy of it can't be told from it")
+	}
+	return nil
 }
 
 // markerToLog returns the leader's marker if the log has yet to name it.

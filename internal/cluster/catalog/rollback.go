@@ -17,7 +17,7 @@ import (
 
 // When etcd, the store and the catalogs' disks are all put back to old copies, only shard processes can tell.
 // One that does logs it, so that every catalog stops, now and at each later start. The old log may lack a
-// revocation, so a catalog that has just started answers only the admin until the shard processes have had their say.
+// revocation, so a catalog that has just started lets only the admin read until the shard processes have had their say.
 
 const (
 	// witnessGrace is how long the other shard processes have once the first has found the log whole. One that is dead must not stop the cluster.
@@ -81,14 +81,14 @@ func (r *replica) hearWitnesses() {
 		}
 		if time.Since(lastComplaint) > witnessComplaintEvery {
 			lastComplaint = time.Now()
-			slog.Warn("no shard process has confirmed that the log wasn't rolled back; until one has, this catalog answers only the admin")
+			slog.Warn("no shard process has confirmed that the log wasn't rolled back; until one has, only the admin can read from this catalog")
 		}
 	}
 }
 
-// askWitnesses reports whether any has confirmed the log. It gives up if none does for a while, since others may have joined.
+// askWitnesses reports whether any has confirmed the log, and waits while one objects. It gives up if none answers for a while, since others may have joined.
 func (r *replica) askWitnesses(nodes []*wire.Node) bool {
-	ctx, cancel := context.WithCancel(r.ctx)
+	round, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	giveUp := time.AfterFunc(peerTimeout, cancel)
 	defer giveUp.Stop()
@@ -96,7 +96,7 @@ func (r *replica) askWitnesses(nodes []*wire.Node) bool {
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if r.awaitWitness(ctx, node.Address) && !confirmed.Swap(true) {
+			if r.awaitWitness(round, node) && !confirmed.Swap(true) {
 				giveUp.Reset(witnessGrace)
 			}
 		})
@@ -106,10 +106,16 @@ func (r *replica) askWitnesses(nodes []*wire.Node) bool {
 }
 
 // awaitWitness returns true once a shard process has confirmed the log, and false if ctx ends first.
-func (r *replica) awaitWitness(ctx context.Context, address string) bool {
+// One that has objected is waited for without limit: its report stops the cluster as soon as the log takes it.
+func (r *replica) awaitWitness(ctx context.Context, node *wire.Node) bool {
 	for {
-		if _, err := r.DialTables(address).CheckLog(ctx, &wire.Empty{}); err == nil {
+		verdict, err := r.DialTables(node.Address).CheckLog(ctx, &wire.Empty{})
+		if err == nil && !verdict.RolledBack {
 			return true
+		}
+		if err == nil && ctx != r.ctx {
+			slog.Error("only the admin can read from this catalog", "reason", errRolledBack, "process", node.Name)
+			ctx = r.ctx
 		}
 		if !wait.Sleep(ctx, witnessPause) {
 			return false

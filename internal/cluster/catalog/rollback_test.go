@@ -30,13 +30,17 @@ func (m *member) refusals(who *wire.Credentials) []error {
 	return []error{search, identify, get, list}
 }
 
-func TestACatalogThatStartsAnswersOnlyTheAdminUntilTheShardProcessesHaveHadTheirSay(t *testing.T) {
+func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadTheirSay(t *testing.T) {
 	answered := make([]error, 4)
 	refused := []error{errUnwitnessed, errUnwitnessed, errUnwitnessed, errUnwitnessed}
 	ada, stranger := &wire.Credentials{User: "ada"}, &wire.Credentials{}
 	restartWithSilent := func(t *testing.T, test func(*cluster, *member)) {
 		run(t, 1, func(t *testing.T, c *cluster) {
 			c.join("first", "second")
+			pusher := &wire.Credentials{TokenHash: []byte("pusher")}
+			c.submit(&wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{
+				Hash: pusher.TokenHash, User: "ci", PushOwners: []string{"o"}, ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
+			}}})
 			c.silent.Store("first", true)
 			c.silent.Store("second", true)
 			require.NoError(t, c.restart())
@@ -45,6 +49,7 @@ func TestACatalogThatStartsAnswersOnlyTheAdminUntilTheShardProcessesHaveHadTheir
 			require.Equal(t, refused, only.refusals(ada))
 			require.Equal(t, refused, only.refusals(stranger))
 			require.Equal(t, answered, only.refusals(admin))
+			require.Equal(t, []error{errUnwitnessed, nil, errUnwitnessed, errUnwitnessed}, only.refusals(pusher))
 			require.NoError(t, c.pushInto(c.store, "o/a"))
 			test(c, only)
 		})
@@ -63,6 +68,16 @@ func TestACatalogThatStartsAnswersOnlyTheAdminUntilTheShardProcessesHaveHadTheir
 			require.Equal(c.t, refused, only.refusals(ada))
 			time.Sleep(3 * witnessPause)
 			require.Equal(c.t, answered, only.refusals(ada))
+		})
+	})
+	t.Run("one objects, and dies before it can report", func(t *testing.T) {
+		restartWithSilent(t, func(c *cluster, only *member) {
+			c.objecting.Store("second", true)
+			c.silent.Clear()
+			time.Sleep(2 * witnessPause)
+			c.silent.Store("second", true)
+			time.Sleep(time.Minute)
+			require.Equal(c.t, refused, only.refusals(ada))
 		})
 	})
 	t.Run("both are replaced", func(t *testing.T) {

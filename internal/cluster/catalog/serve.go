@@ -48,14 +48,12 @@ func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (
 
 // readFor is readCurrent for a caller who may not be the admin.
 func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f func(*state.View) (Resp, error)) (Resp, error) {
-	return readAfter(s, func(r *replica) error { return r.catchUpFor(ctx, who) }, f)
-}
-
-func (r *replica) catchUpFor(ctx context.Context, who *wire.Credentials) error {
-	if err := r.checkWitnessed(who); err != nil {
-		return err
-	}
-	return r.catchUp(ctx)
+	return readAfter(s, func(r *replica) error {
+		if err := r.checkWitnessed(who); err != nil {
+			return err
+		}
+		return r.catchUp(ctx)
+	}, f)
 }
 
 // Begin implements wire.CatalogServer.
@@ -67,14 +65,19 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 		}
 	}
 	var name string
+	var unwitnessed error
 	resp, err := readAfter(s, func(r *replica) error {
 		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
-		name = r.name
-		return r.catchUpFor(ctx, req.Credentials)
+		name, unwitnessed = r.name, r.checkWitnessed(req.Credentials)
+		return r.catchUp(ctx)
 	}, func(v *state.View) (*wire.BeginResponse, error) {
 		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
 		return v.Begin(req, q, time.Now())
 	})
+	// A push needs no shard to be up, and its token can read nothing.
+	if unwitnessed != nil && len(resp.GetPushOwners()) == 0 {
+		return nil, unwitnessed
+	}
 	if err == nil {
 		resp.FromLeader = resp.Leader == name
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,6 +204,61 @@ func TestAnOldCopyUnderALoneLeaderDoesNotPassForAStoreThatLostItsMarker(t *testi
 		require.Error(t, c.pushInto(old, "o/astray"))
 		c.members[0].remounted.Store(nil)
 		require.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
+func TestACopyThatFailsForAMomentDoesNotPassForAStoreThatLostItsMarker(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		time.Sleep(2 * archiveEvery)
+		copied := c.copyOfStore()
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		marker, err := c.marker(t.Context())
+		require.NoError(t, err)
+		only := c.members[0]
+		only.pause(true)
+		require.NoError(t, only.stop())
+		only.pause(false)
+
+		// The old marker can't be read from when a new one is stored until the next object of another kind is.
+		only.onPut.Store(new(func(kind string) {
+			c.unreadable.Clear()
+			if strings.HasSuffix(kind, "_marker") {
+				c.unreadable.Store(marker.Copies[0], true)
+				c.unreadable.Store(marker.Copies[1], true)
+			}
+		}))
+		c.store = copied
+		only.start()
+		time.Sleep(3 * unfitElectionAfter)
+		require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
+	})
+}
+
+func TestAStoreThatKeepsNoTimesIsNotTakenForACopy(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		c.stampsAreNow.Store(true)
+		for turn := range 2 {
+			leads, _ := c.roles()
+			term := c.begin(admin, 0).Leader
+			require.NoError(t, c.pushInto(c.store, fmt.Sprint("o/first", turn)))
+			time.Sleep(checkpointEvery)
+			marker, err := c.marker(t.Context())
+			require.NoError(t, err)
+			time.Sleep(3 * checkpointEvery)
+			began := time.Now()
+			require.NoError(t, c.pushInto(c.store, fmt.Sprint("o/second", turn)))
+			require.Less(t, time.Since(began), time.Second, "on the virtual clock")
+			require.Equal(t, term, c.begin(admin, 0).Leader)
+			later, err := c.marker(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, marker.Id, later.Id)
+
+			require.NoError(t, leads.stop())
+			time.Sleep(2 * unfitElectionAfter)
+			leads.start()
+		}
 	})
 }
 

@@ -126,6 +126,10 @@ func (s *Server) checkReady() error {
 		if serving < total && (serving == 0 || time.Since(s.started) < startGrace) {
 			return api.Errorf(api.CodeUnavailable, "Wait, or check the shard processes.", "%d of %d shards are serving", serving, total)
 		}
+		// A catalog that has just started answers the admin before others.
+		if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}}); err != nil {
+			return api.Errorf(api.CodeUnavailable, "Wait, or check that the catalogs reach the shard processes.", "the catalog has yet to hear from the shard processes")
+		}
 		s.ready.Store(true)
 	}
 	return nil

@@ -75,8 +75,8 @@ type Node struct {
 
 	// table is nil while the access table is being loaded.
 	table atomic.Pointer[access.Table]
-	// diskChecked is set once the log was found to have all that the disk had seen when the process started.
-	diskChecked atomic.Bool
+	// seenAtLoad is the newest entry on its disk while it waits to join the log, and then the zero seen. It is nil until the disk has been read.
+	seenAtLoad atomic.Pointer[seen]
 	// hosted is replaced, never changed.
 	hosted     atomic.Pointer[map[uint32]*host]
 	assignment atomic.Pointer[wire.Assignment]

@@ -115,23 +115,40 @@ func (n *Node) reportRollback(ctx context.Context, table *access.Cache) error {
 	if table != nil && last.isBefore(table.Last()) {
 		last = last.movedTo(table.Last())
 	}
-	if last.Epoch == 0 {
-		return nil
+	n.seenAtLoad.Store(&last)
+	report, err := n.reportOfLoss(ctx, last)
+	if report != nil {
+		slog.Error("the log lacks an entry that this process was given, so it was rolled back; the cluster stops until `spur recover`", "epoch", last.Epoch)
+		_, err = n.Catalog.Submit(ctx, report)
 	}
-	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true, Writer: last.Writer})
-	if err != nil || !last.isLostIn(log) {
-		return err
+	if err == nil {
+		n.seenAtLoad.Store(&seen{})
 	}
-	slog.Error("the log lacks an entry that this process was given, so it was rolled back; the cluster stops until `spur recover`", "epoch", last.Epoch)
-	report := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash, Writer: last.Writer}}
-	_, err = n.Catalog.Submit(ctx, &wire.Command{Kind: report, History: log.History})
 	return err
 }
 
-// CheckLog implements wire.TablesServer. It looks again, since the log may have been rolled back while this process ran.
-func (n *Node) CheckLog(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
-	if !n.diskChecked.Load() {
-		return nil, rpc.Unavailable("this process has yet to compare its disk with the log")
+// reportOfLoss returns the command that reports an entry, or nil if the log isn't shown to lack it.
+func (n *Node) reportOfLoss(ctx context.Context, last seen) (*wire.Command, error) {
+	if last.Epoch == 0 {
+		return nil, nil
 	}
-	return &wire.Empty{}, n.reportRollback(ctx, nil)
+	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true, Writer: last.Writer})
+	if err != nil || !last.isLostIn(log) {
+		return nil, err
+	}
+	lost := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash, Writer: last.Writer}}
+	return &wire.Command{Kind: lost, History: log.History}, nil
+}
+
+// CheckLog implements wire.TablesServer. It doesn't wait for its report to be logged, since the log may take no write.
+func (n *Node) CheckLog(ctx context.Context, _ *wire.Empty) (*wire.LogVerdict, error) {
+	atLoad, last := n.seenAtLoad.Load(), n.loadSeen()
+	if atLoad != nil && atLoad.Epoch > 0 {
+		last = *atLoad
+	}
+	report, err := n.reportOfLoss(ctx, last)
+	if err == nil && report == nil && atLoad == nil {
+		return nil, rpc.Unavailable("this process has yet to read its access table, which may be newer than its note")
+	}
+	return &wire.LogVerdict{RolledBack: report != nil}, err
 }

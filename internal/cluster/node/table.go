@@ -43,7 +43,6 @@ func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 	if err := n.reportRollback(ctx, cache); err != nil {
 		return nil, err
 	}
-	n.diskChecked.Store(true)
 	var f *feed
 	if err == nil {
 		f, err = n.prove(ctx, cache)

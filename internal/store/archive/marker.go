@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -106,6 +108,22 @@ func checkStamp(ctx context.Context, store objstore.Store, name string, stamps [
 	return ErrCopy
 }
 
+// KeepsTimes reports false if a store gives a later stamp for the marker at each look, as a proxy does that
+// sends the present as Last-Modified. It takes over a second, since S3 counts those.
+func KeepsTimes(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) (keeps bool, err error) {
+	for _, name := range marker.Copies {
+		var first, second int64
+		first, err = store.Stamp(ctx, name)
+		if err != nil {
+			continue
+		}
+		wait.Sleep(ctx, time.Second+time.Second/10)
+		second, err = store.Stamp(ctx, name)
+		return second <= first, err
+	}
+	return false, err
+}
+
 // Find returns nil if a store has an object, and objstore.ErrNotFound if it says that it hasn't. It reads none of its bytes.
 func Find(ctx context.Context, store objstore.Store, name string) error {
 	_, err := store.Get(ctx, name, 0, 0)
@@ -115,9 +133,8 @@ func Find(ctx context.Context, store objstore.Store, name string) error {
 // HasEveryCopy reports whether a store gives each copy of a marker as it was stored.
 func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) bool {
 	return !slices.ContainsFunc(marker.Copies, func(name string) bool {
-		_, unread := store.Get(ctx, name, 0, -1)
-		stamp, err := store.Stamp(ctx, name)
-		return unread != nil || err != nil || !slices.Contains(marker.Stamps, stamp)
+		data, err := store.Get(ctx, name, 0, -1)
+		return err != nil || string(data) != magic
 	})
 }
 

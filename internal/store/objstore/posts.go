@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -53,7 +52,8 @@ func (s *s3Store) beforeDelete(ctx context.Context, name string) {
 // raiseFence builds the fence, unless it stands. Its last post is put up last, and so stands for all.
 func (s *s3Store) raiseFence(ctx context.Context) {
 	last := fencePost(fencePosts - 1)
-	if _, err := s.Get(ctx, last, 0, -1); !errors.Is(err, ErrNotFound) {
+	// While a host is down, nothing is known to be absent.
+	if _, err := s.Get(ctx, last, 0, -1); err == nil {
 		return
 	}
 	group, building := errgroup.WithContext(ctx)

@@ -36,7 +36,11 @@ type markedS3 struct {
 const mostMarkersInTime = 30_000
 
 func newMarkedS3(t *testing.T, options ...s3mem.Option) *markedS3 {
-	s := &markedS3{fakeS3: newFakeS3(t, 1, options...), live: map[string]bool{}}
+	return markFirstHost(newFakeS3(t, 1, options...))
+}
+
+func markFirstHost(fake *fakeS3) *markedS3 {
+	s := &markedS3{fakeS3: fake, live: map[string]bool{}}
 	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
 		if s.admit(r) {
 			healthy(w, r)
@@ -113,6 +117,17 @@ func TestListingTheArchiveReadsNoMarkerOfAnotherObject(t *testing.T) {
 func TestTheArchiveIsListedBehindMarkersThatAnEarlierReleaseLeft(t *testing.T) {
 	t.Parallel()
 	s := newMarkedS3(t)
+	archived := put(t, s.store, objstore.Archive, []byte("x"))
+	for _, name := range deadNames("example", 2*mostMarkersInTime) {
+		s.live[name] = false
+	}
+	require.Equal(t, []string{archived}, listedBy(t, s.store.ListArchive))
+}
+
+func TestTheArchiveIsListedBehindMarkersWhileAHostIsDown(t *testing.T) {
+	t.Parallel()
+	s := markFirstHost(newFakeS3(t, 2))
+	s.hosts[1].fault.Store(new(fault(func(http.ResponseWriter, *http.Request, http.HandlerFunc) { panic(http.ErrAbortHandler) })))
 	archived := put(t, s.store, objstore.Archive, []byte("x"))
 	for _, name := range deadNames("example", 2*mostMarkersInTime) {
 		s.live[name] = false

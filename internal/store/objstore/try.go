@@ -201,6 +201,7 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 
 // verdict is ErrNotFound only if every host says so, because a replaced host denies objects until
 // it is refilled. Likewise an object is damaged only if each host either lacks it or has it corrupt.
+// Of other failures, a host's answer says more than another's silence.
 func verdict(failures []error) error {
 	var corrupt, other error
 	for _, err := range failures {
@@ -208,7 +209,7 @@ func verdict(failures []error) error {
 		case errors.Is(err, ErrNotFound):
 		case errors.Is(err, frame.ErrDamaged):
 			corrupt = err
-		case !isThrottled(other):
+		case isThrottled(err), !isThrottled(other) && !isServerError(other):
 			other = err
 		}
 	}

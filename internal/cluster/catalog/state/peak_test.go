@@ -66,8 +66,8 @@ type traffic struct {
 // contentProcess is a shard process that finds nothing missing from the log.
 type contentProcess struct{ wire.TablesClient }
 
-func (contentProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
-	return &wire.Empty{}, nil
+func (contentProcess) CheckLog(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.LogVerdict, error) {
+	return &wire.LogVerdict{}, nil
 }
 
 func (h *host) serve(b *testing.B) *catalogclient.Client {
