@@ -6,8 +6,10 @@
 
 **Cause.** A large push is charged 96 bytes a file, while its packed paths may grow to 384 MiB.
 
-**Fix.** Only one push at a time may have paths past its charge. Asking the pool for more could deadlock, since several pushes would each hold a part. A push whose client is slow stays charged for its paths.
+**Fix.** A push whose paths outgrow their charge asks the pool for twice their size. It gets 429 at once if that won't be free when the working pushes have ended, so those that all need more can't wait for each other. A push whose client is slow stays charged for its paths.
 
-**Tests.** `TestPushesWhosePathsPackBadlyGoOneAtATime`.
+**A first fix was wrong.** It let one such push go at a time, by a semaphore. A tester of that fix showed that the waiters kept their memory, which the holder needed back after a pause of its client: 16 pushes stood still for 30 s, and 9 got 429. A silent holder was never broken off, either.
 
-**Cost.** A second such push waits up to 30 s, and then gets 429. Real paths pack to about 25 bytes.
+**Tests.** `TestPathsThatPackBadlyAreCharged` and `TestPushesThatAllNeedMoreDoNotWaitForEachOther`.
+
+**Cost.** Of many such pushes at once, some get 429. Real paths pack to about 25 bytes.

@@ -23,7 +23,7 @@ const (
 	// A large push holds chunks and an open bundle, and for each file its place in a sorted run and in a set.
 	memoryPerPush = 48 << 20
 	memoryPerFile = 96
-	// sparePathMemory of those is for paths that pack badly. One push at a time may go past it, up to limits.PushPathBytes.
+	// sparePathMemory of those is for paths that pack badly. A push whose paths outgrow it asks for more.
 	sparePathMemory = 16 << 20
 	// While its client is slow, it keeps the chunk that is arriving and the buffers of its run.
 	memoryWhileSlow = 3 * chunkBytes
@@ -133,7 +133,7 @@ func (p *push) pace(ctx context.Context, arrived time.Time) error {
 	return ctx.Err()
 }
 
-// admitSmall waits until a small push may go on. It must then end with release.
+// admitSmall waits until a small push may go on. It must then end with endSmallWork.
 func (p *push) admitSmall(from account) (err error) {
 	stored := p.in.cfg.Trees.Open(p.last.GetTree())
 	need := p.header.Files*memoryPerOp + stored.ApplyMemory(p.header.Files)
@@ -150,13 +150,9 @@ func (p *push) admitSmall(from account) (err error) {
 	return err
 }
 
-// release gives back what the push needed until it was stored.
-func (p *push) release() {
+func (p *push) endSmallWork() {
 	if p.smallWork != nil {
 		p.smallWork.Leave()
-	}
-	if p.hasLongPaths {
-		p.in.longPaths.Release(1)
 	}
 }
 
@@ -182,23 +178,32 @@ func (p *push) admitLarge(ctx context.Context, lines *lineReader) error {
 	return p.holdAll(ctx)
 }
 
-// holdAll waits, until ctx ends, for all the memory that the push needs to work.
+// need returns the memory that a large push needs to work.
+func (p *push) need() int64 {
+	return int64(memoryPerPush + p.header.Files*memoryPerFile + p.pathMemory + p.old.memory())
+}
+
+// holdAll waits, until ctx ends, for all that the push needs.
 func (p *push) holdAll(ctx context.Context) error {
-	need := memoryPerPush + p.header.Files*memoryPerFile + p.old.memory()
-	if !p.in.memory.holdAll(ctx, &p.memory, int64(need)) {
+	if !p.in.memory.holdAll(ctx, &p.memory, p.need()) {
 		return busy("this gateway is busy with other large pushes")
 	}
 	return nil
 }
 
-// chargePaths has a push whose paths have outgrown its memory wait until it is the only one.
+// chargePaths waits for more memory if the push's paths have outgrown what it has for them.
 func (p *push) chargePaths(ctx context.Context) error {
-	if p.hasLongPaths || p.changes.Size() <= sparePathMemory+p.header.Files*memoryPerFile {
+	size := p.changes.Size()
+	if size <= sparePathMemory+p.header.Files*memoryPerFile+p.pathMemory {
 		return nil
 	}
-	err := acquire(ctx, p.in.longPaths, 1, "pushes of very long paths")
-	p.hasLongPaths = err == nil
-	return err
+	p.pathMemory = min(2*size, limits.PushPathBytes)
+	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
+	defer cancel()
+	if !p.in.memory.holdMore(ctx, &p.memory, p.need()) {
+		return busy("this gateway has no room for so many long paths beside other large pushes")
+	}
+	return nil
 }
 
 // holdOnly gives back all of the push's memory but so many bytes.

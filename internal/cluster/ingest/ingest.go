@@ -71,8 +71,6 @@ type Ingester struct {
 	windows, firstChunks, largeBodies, spool *admit.Queue
 	// overdraft is held by the one long line that may exceed spoolBudget.
 	overdraft *semaphore.Weighted
-	// longPaths is held by the one push whose paths may exceed sparePathMemory.
-	longPaths *semaphore.Weighted
 	memory    *memoryPool
 	// working is for parsing and compressing. Decompressing is apart, or a large push would wait behind all that for each piece of its body.
 	working       *restingCores
@@ -90,7 +88,6 @@ func New(cfg Config) *Ingester {
 		smallWork:     admit.NewRoom(smallWorkBudget),
 		spool:         admit.NewRoom(spoolBudget),
 		overdraft:     semaphore.NewWeighted(1),
-		longPaths:     semaphore.NewWeighted(1),
 		working:       &restingCores{cores: newCores()},
 		decompressing: newCores(),
 		memory:        newMemoryPool(memoryBudget),

@@ -71,6 +71,20 @@ func (m *memoryPool) holdAll(ctx context.Context, c *claim, need int64) bool {
 	return c.working
 }
 
+// holdMore is holdAll for a working claim whose need has grown. It fails at once unless there will be room when
+// the working ones have ended, since the others may be waiting for more too.
+func (m *memoryPool) holdMore(ctx context.Context, c *claim, need int64) bool {
+	m.mu.Lock()
+	c.need, c.working = min(need, m.size), false
+	willFit := c.need-c.held <= m.freeAfter(m.clock)
+	m.mu.Unlock()
+	if !willFit {
+		m.dropStallsFor(c) // Its client's next try may then fit.
+		return false
+	}
+	return m.holdAll(ctx, c, need)
+}
+
 // dropStallsFor breaks off other senders' stalled pushes, as far as a claim can't be granted while they last.
 func (m *memoryPool) dropStallsFor(c *claim) {
 	m.mu.Lock()

@@ -419,7 +419,7 @@ func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 	})
 }
 
-func TestPushesWhosePathsPackBadlyGoOneAtATime(t *testing.T) {
+func TestPathsThatPackBadlyAreCharged(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it packs 130 MB of paths")
 	}
@@ -433,12 +433,35 @@ func TestPushesWhosePathsPackBadlyGoOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.must(full("c1"), inline("a", "1"))
+		c.memory = newMemoryPool(memoryPerPush + 4*sparePathMemory)
 		finish := c.stalled(body(change("c1", "c2"), lines...), len(lines)-1)
 		time.Sleep(time.Second)
+		require.Less(t, c.freeMemory(), c.memory.size-sparePathMemory*3/2, "it is charged while its client is slow")
+		began := time.Now()
 		require.Equal(t, api.CodeRateLimited, c.push(change("c1", "other"), lines...))
+		require.Zero(t, time.Since(began))
 		c.must(repoNumber(1), bulk("v", 150, 8000)...)
 		require.Equal(t, "ok", finish())
 		c.must(change("c2", "c3"), lines...)
+		require.Equal(t, c.memory.size, c.freeMemory())
+	})
+}
+
+func TestPushesThatAllNeedMoreDoNotWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newMemoryPool(100)
+		var first, second claim
+		require.True(t, ask(t, pool, &first, 45)())
+		require.True(t, ask(t, pool, &second, 45)())
+		firstGoesOn := make(chan bool)
+		go func() { firstGoesOn <- pool.holdMore(t.Context(), &first, 70) }()
+		synctest.Wait()
+
+		began := time.Now()
+		require.False(t, pool.holdMore(t.Context(), &second, 70))
+		pool.holdOnly(&second, 0)
+		require.True(t, <-firstGoesOn)
+		require.Zero(t, time.Since(began))
 	})
 }
 

@@ -56,8 +56,8 @@ type push struct {
 	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
 	memory    claim
 	smallWork *admit.Ticket
-	// hasLongPaths says that it holds the Ingester's longPaths.
-	hasLongPaths bool
+	// pathMemory is what it needs for its paths beyond the usual.
+	pathMemory int
 }
 
 func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
@@ -100,7 +100,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		return nil, err
 	}
 	p.out = p.in.newOutput(ctx, p.before)
-	defer p.release()
+	defer p.endSmallWork()
 	defer p.out.close()
 
 	commit, err := p.resolve(ctx, lines)
