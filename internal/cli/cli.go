@@ -65,7 +65,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 
 // Run runs the command, reports its error, and returns the exit status.
 func Run(ctx context.Context, root *cobra.Command) int {
-	err := root.ExecuteContext(ctx)
+	cmd, err := root.ExecuteContextC(ctx)
 	status, ok := errors.AsType[exitStatus](err)
 	if ok {
 		return int(status)
@@ -76,7 +76,7 @@ func Run(ctx context.Context, root *cobra.Command) int {
 	case ctx.Err() != nil && errors.Is(err, context.Canceled), errors.Is(err, context.Cause(ctx)):
 		return int(exitInterrupted)
 	case !errors.Is(err, errClosedPipe):
-		report(root.ErrOrStderr(), err)
+		report(cmd, err)
 	}
 	return int(exitError)
 }
@@ -92,7 +92,8 @@ func outputError(err error) error {
 	return err
 }
 
-func report(stderr io.Writer, err error) {
+func report(cmd *cobra.Command, err error) {
+	stderr := cmd.ErrOrStderr()
 	notef(stderr, "%v", err)
 	refusal, ok := errors.AsType[*api.Error](err)
 	if ok && refusal.Hint != "" {
@@ -100,7 +101,7 @@ func report(stderr io.Writer, err error) {
 		if refusal.Suggestion != "" {
 			notef(stderr, "%s", suggest(refusal.Suggestion))
 		}
-	} else if errors.Is(err, syscall.ECONNREFUSED) {
+	} else if errors.Is(err, syscall.ECONNREFUSED) && cmd.Flags().Lookup("server") != nil {
 		notef(stderr, "Is the server running? Start one with 'spur up', or name another with --server.")
 	}
 }

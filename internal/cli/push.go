@@ -67,7 +67,7 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 			err = p.print(cmd, result)
 		}
 		if err != nil && cmd.Context().Err() == nil {
-			report(cmd.ErrOrStderr(), fmt.Errorf("%s: %w", source.Name, err))
+			report(cmd, fmt.Errorf("%s: %w", source.Name, err))
 			status = exitError
 		}
 	})
