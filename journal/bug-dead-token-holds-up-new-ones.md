@@ -10,8 +10,9 @@ That left out tokens from an earlier release, or from before a rotation of the s
 
 **Fix.** The check has no line. One call to the catalog is under way at a time, and all the tokens that arrive meanwhile share the next, up to 4,096. So a flood takes one call's worth of the catalog, and a valid token waits for two calls.
 We had rejected this for letting a flood in without a turn. The turn now comes after the check: a token that isn't valid waits in its address's line for its 401.
+That 401 at first rested on the shared call alone, which also answers while [the log may be an old copy](bug-rollback-stays-hidden.md), so a newer session would have been signed out. A test of that state found it, and the refusal now comes from the usual check.
 A request waits for the check as long as its search would for the catalog, unless its body is over 16 KiB or of unknown length.
 
-**Test.** `TestATokenBehindThousandsOfOthersWaitsForTwoCalls`, `TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress`, `TestAFloodOfMadeUpTokensHoldsUpNoNewToken`, `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`.
+**Test.** `TestATokenBehindThousandsOfOthersWaitsForTwoCalls`, `TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress`, `TestAFloodOfMadeUpTokensHoldsUpNoNewToken`, `TestALogThatMayBeAnOldCopyCallsNoTokenUnknown`, `TestAFloodWithARefusedTokenHoldsUpNoNewToken` and `TestTheCheckOfANewTokenKeepsToTheSearchsTimeout`.
 
 **Cost.** A token's first request to a gateway may wait for another's check, which is one more round trip to the catalog.

@@ -140,13 +140,25 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 		return err
 	}
 	if !owner.Live {
-		// The refusal takes a turn, which slows a flood. It is the answer even if no turn comes.
-		c.account = admit.RefusedTokens(address)
-		_ = s.takeTurn(c, cost.Request)
-		return state.ErrNoToken()
+		return s.refuseToken(c, address, timeout)
 	}
 	s.cfg.Queue.Learn(c.caller, owner)
 	return nil
+}
+
+// refuseToken takes a turn, which slows a flood. It then has the catalog give the refusal,
+// which is 503 while its log may be an old copy that lacks a valid token.
+func (s *Server) refuseToken(c *call, address string, timeout time.Duration) error {
+	c.account = admit.RefusedTokens(address)
+	if err := s.takeTurn(c, cost.Request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
+	defer cancel()
+	if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err != nil {
+		return err
+	}
+	return state.ErrNoToken()
 }
 
 // timeout returns that of a search or a count, and doorPatience for any other request. It reads a body only if that needs no room.

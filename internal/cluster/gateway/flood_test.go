@@ -31,8 +31,8 @@ type stuckCatalog struct {
 	Catalog
 	end <-chan struct{}
 	// While it is set, every token is the flood's but those with these hashes.
-	spared            atomic.Pointer[[]string]
-	stuck, identified atomic.Int32
+	spared atomic.Pointer[[]string]
+	stuck  atomic.Int32
 }
 
 func (s *stuckCatalog) hold() {
@@ -52,16 +52,6 @@ func (s *stuckCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire
 	return s.Catalog.Begin(ctx, req)
 }
 
-// Identify can't keep a flood's tokens without the others of the call, so it only counts them.
-func (s *stuckCatalog) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	for _, hash := range req.TokenHashes {
-		if s.isFloods(hash) {
-			s.identified.Add(1)
-		}
-	}
-	return s.Catalog.Identify(ctx, req)
-}
-
 func (s *stuckCatalog) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
 	if s.spared.Load() != nil {
 		s.hold()
@@ -75,7 +65,7 @@ func startForFlood(t *testing.T) (*cluster, *stuckCatalog) {
 	return c, catalog
 }
 
-// flood returns once each of its requests has come to the catalog, or is in the queue.
+// flood returns once each of its requests is in the catalog or in the queue.
 func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token func(int) string) {
 	var hashes []string
 	for _, secret := range spared {
@@ -87,8 +77,7 @@ func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token fun
 		c.begin(token(i), line, 0, "")
 	}
 	c.eventually(func() bool {
-		held := int(s.stuck.Load()) + c.cfg.Queue.State().Waiting + c.server.writersPlaces.State().Waiting
-		return held >= floodSize || s.identified.Load() >= floodSize
+		return int(s.stuck.Load())+c.cfg.Queue.State().Waiting+c.server.writersPlaces.State().Waiting >= floodSize
 	})
 }
 
@@ -123,6 +112,21 @@ func TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress(t *testing.T) {
 	}
 	c.eventually(func() bool { return c.cfg.Queue.State().Waiting == floodSize })
 	c.ok(valid, "GET session", "")
+}
+
+// unconfirmedCatalog has just started, and so judges no token.
+type unconfirmedCatalog struct{ Catalog }
+
+func (u unconfirmedCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	if len(req.Credentials.GetTokenHash()) > 0 {
+		return nil, api.Errorf(api.CodeUnavailable, "Try again.", "the log may be an old copy")
+	}
+	return u.Catalog.Begin(ctx, req)
+}
+
+func TestALogThatMayBeAnOldCopyCallsNoTokenUnknown(t *testing.T) {
+	c := start(t, func(cfg *Config) { cfg.Catalog = unconfirmedCatalog{cfg.Catalog} })
+	c.refused(api.CodeUnavailable, tokenPrefix+rand.Text(), "GET session", "")
 }
 
 func TestAFloodFromATokenThatWritesWaitsInTheGateway(t *testing.T) {
