@@ -53,7 +53,17 @@ func (n *Node) loadSeen() seen {
 // keepSeen notes each advance of a table that is proved, and does so once more when ctx ends. A slow disk holds up only this.
 func (f *feed) keepSeen(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: saveEvery}
+	save := func(note seen) {
+		if err := f.saveSeen(note); err != nil {
+			complaints.Do(func() { slog.Warn("can't note how far the log has come", "error", err) })
+		}
+	}
 	note := f.loadSeen()
+	// A table that was fetched whole, or saved by an earlier release, came with no update to note.
+	if epoch, hash := f.table.Position(); note.Epoch == 0 && epoch > 0 {
+		note = seen{History: f.history, Epoch: epoch, Hash: hash}
+		save(note)
+	}
 	var noted *wire.Update
 	for running := true; running; {
 		running = f.advanced.Until(ctx, func() bool { return f.cache.Last() != noted }) == nil
@@ -62,9 +72,7 @@ func (f *feed) keepSeen(ctx context.Context) {
 			continue
 		}
 		note = note.movedTo(noted)
-		if err := f.saveSeen(note); err != nil {
-			complaints.Do(func() { slog.Warn("can't note how far the log has come", "error", err) })
-		}
+		save(note)
 	}
 }
 

@@ -31,6 +31,16 @@ func TestWhatAProcessHasSeenIsOnItsDiskAtOnce(t *testing.T) {
 	})
 }
 
+func TestAProcessNotesATableThatItFetchedBeforeAnyUpdateComes(t *testing.T) {
+	dir, fetched := t.TempDir(), access.NewTable()
+	fetched.Apply(&wire.Update{Epoch: 1, Hash: 5})
+	f := newFeed(&Node{Config: Config{Dir: dir}}, access.NewCache(filepath.Join(dir, tableFile), fetched), 7)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	f.keepSeen(stopped)
+	require.Equal(t, seen{History: 7, Epoch: 1, Hash: 5}, f.loadSeen())
+}
+
 func TestTheHistoriesThatAProcessHasLeftFitOneSector(t *testing.T) {
 	f := &Node{Config: Config{Dir: t.TempDir()}}
 	u := &wire.Update{Epoch: math.MaxUint64, Hash: math.MaxUint64, Writer: math.MaxUint64}
