@@ -423,6 +423,16 @@ func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
 	}
 }
 
+func TestAnOpeningRepositoryRanksAsPublic(t *testing.T) {
+	knownbug.Expect(t, "a repository that is made public while a push is pending ranks as private until that push is searchable")
+	w := newWorld(t, 1)
+	w.setWord(1, access.Public(1, 50_000))
+	w.push(1, map[string]string{"famous.go": "alpha one\n"})
+	w.setWord(2, access.Opening(openingList))
+	w.push(2, map[string]string{"plain.go": "alpha two\n"})
+	require.Equal(t, []string{"1:famous.go", "2:plain.go"}, w.find("alpha", member(openingList)))
+}
+
 func TestALargeWithheldRepositoryDoesNotSlowOtherSearches(t *testing.T) {
 	t.Parallel()
 	w := largeAndOpening(t, guessed)
