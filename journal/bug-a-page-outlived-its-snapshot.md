@@ -8,6 +8,8 @@
 
 **Fix.** A page whose delivery has taken 2 s pins its snapshot, with the code that exports use. So does a file's download, which the tester had read to have the same fault.
 
-**Tests.** `TestAPageKeepsItsSnapshotWhileItIsReadSlowly` and `TestAFileKeepsItsSnapshotWhileItIsReadSlowly`.
+A tester of that fix began a page in its snapshot's last 2 s, when the pin comes too late. So a page or a count at a chosen snapshot that lacks shards asks the catalog whether the snapshot is still kept, and gets 410 or is broken off if it isn't.
+
+**Tests.** `TestShardsAreNotCalledMissingForASnapshotThatHasJustExpired`, `TestAPageKeepsItsSnapshotWhileItIsReadSlowly` and `TestAFileKeepsItsSnapshotWhileItIsReadSlowly`.
 
 **Cost.** A timer for each page, and calls to the leader for a slow one.

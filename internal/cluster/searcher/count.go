@@ -87,7 +87,8 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
 	d := s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer d.leave()
-	j, err := s.enterAt(d, req.Snapshot, &wire.BeginRequest{Credentials: who, Query: req.Query}, admit.Need{Work: cost.Request + cost.Allowance})
+	begin := &wire.BeginRequest{Credentials: who, Query: req.Query}
+	j, err := s.enterAt(d, req.Snapshot, begin, admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +97,14 @@ func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.Co
 	if err != nil {
 		return nil, err
 	}
-	return c.answer(best, req.Limit)
+	resp, err := c.answer(best, req.Limit)
+	if err == nil {
+		err = c.checkStillKept(ctx, begin)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp, nil
 }
 
 // share returns the work that the caller's share of the cores does in some time.

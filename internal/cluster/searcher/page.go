@@ -77,6 +77,9 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err := p.deliver(); err != nil {
 		return nil, err
 	}
+	if err := p.checkStillKept(ctx, begin); err != nil {
+		return nil, err
+	}
 	resp, err := p.answer()
 	if err != nil {
 		return nil, err

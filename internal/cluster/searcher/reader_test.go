@@ -83,3 +83,34 @@ func TestAFileKeepsItsSnapshotWhileItIsReadSlowly(t *testing.T) {
 		require.Empty(t, w.pinned())
 	})
 }
+
+// expiring is a world whose snapshot expires once a request has begun. Shards then answer as if they were down.
+type expiring struct{ *world }
+
+func (w expiring) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	if w.down[0] {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again.", "that snapshot is no longer kept")
+	}
+	w.down[0] = true
+	return w.world.Begin(ctx, req)
+}
+
+func (expiring) Count(context.Context, *wire.CountRequest) *wire.CountResponse {
+	return &wire.CountResponse{}
+}
+
+func TestShardsAreNotCalledMissingForASnapshotThatHasJustExpired(t *testing.T) {
+	begun, err := newWorld(1, 0).Begin(t.Context(), &wire.BeginRequest{})
+	require.NoError(t, err)
+	snapshot := FormatSnapshot(begun.Snapshot())
+	searcher := func() *Searcher {
+		w := expiring{newWorld(1, 10)}
+		return New(Config{Catalog: w, Shards: w, Queue: admit.New()})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, err := searcher().Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Snapshot: snapshot, Limit: 5, TimeoutMS: 1000}, &blobList{})
+		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "a search: %v", err)
+		_, err = searcher().Count(t.Context(), nil, &api.CountRequest{Query: "needle", Snapshot: snapshot, TimeoutMS: 1000})
+		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "a count: %v", err)
+	})
+}

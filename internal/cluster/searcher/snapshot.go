@@ -12,7 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// An answer pins its snapshot only once it has taken so long, which spares a quick one the call. Both are far less than any snapshot's life.
+// An answer pins its snapshot only once it has taken so long, which spares a quick one the call. Both are far less than a snapshot outlasts its promise.
 const (
 	pinExportAfter = 200 * time.Millisecond
 	pinAnswerAfter = 2 * time.Second
@@ -80,4 +80,18 @@ func (s *Searcher) enterAt(d *driver, snapshot string, req *wire.BeginRequest, n
 		err = CheckSnapshot(snapshot, j.begin.Snapshot())
 	}
 	return j, err
+}
+
+// checkStillKept is for an answer that lacks shards. They refuse a snapshot that has expired since the request
+// began, and that isn't their fault. Only one that the caller chose can be so old.
+func (j *job) checkStillKept(ctx context.Context, req *wire.BeginRequest) error {
+	if req.Snapshot == 0 || j.gaps.missing.IsEmpty() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastRound)
+	defer cancel()
+	if _, err := j.Catalog.Begin(ctx, req); api.HasCode(err, api.CodeSnapshotExpired) {
+		return err
+	}
+	return nil
 }
