@@ -21,10 +21,10 @@ So it lost that push. A replica that was restored for a bad file, or that alone 
 
 A restore first copies the content that its checkpoint lacks into `set-aside/shard-N.rescued`, where [a refill](bug-a-returning-replica-healed-nothing.md) finds it. It does so at every restore, since a replica can't know what may turn out to be lost.
 The folder is removed once the replica has caught up, no repository is damaged, and the shard's checkpoints are good.
-Only a refill takes content from it.
+Only a refill takes content from it. A bad replica with no checkpoint to restore moves all its segments there (`TestABadReplicaWithNoCheckpointKeepsTheContentOfLostBundles`).
 
 Twins that took three or four pushes in turns, at random, then lost a push in 5 of 8 runs. A replica had staged and saved it, was restarted, and could no longer read it: the content was on its disk with no location, and merges dropped it.
-So a replica drops no content from its start until it has caught up, and rescues all that has no location if it goes on without a push from before its start. The next 8 runs lost nothing.
+So a replica drops no content from its start until it has applied every push that was accepted by then, and rescues all that has no location if it goes on without a push from before its start. The next 8 runs lost nothing.
 Giving that content locations from the repository's tree was the other way. It would have every shard read a tree for each lost push, and keep all deleted content when the tree fails too.
 
 **Tests.** `TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther` requires every file back, and then again from the store alone. Without the rescue, the later push stays lost in it. Also `TestAPushThatWasOnlyStagedBeforeARestartOutlivesItsBundle`, `TestDataIsLostOnlyIfEveryReplicaSaysSo`,

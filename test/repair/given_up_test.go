@@ -220,6 +220,22 @@ func TestContentThatWasSetAsideGoesToTheStoreOnceItHealsARepository(t *testing.T
 	c.requireAll(w)
 }
 
+func TestABadReplicaWithNoCheckpointKeepsTheContentOfLostBundles(t *testing.T) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	var w world
+	bundles := c.made("bundle", func() { w = c.fill() })
+	process := c.Members(harness.Shard)[0]
+	process.Stop()
+	runs, err := filepath.Glob(filepath.Join(process.Dir, "shard-*", "*.loc"))
+	require.NoError(t, err)
+	c.flip(runs...)
+	c.remove(bundles...)
+	c.restart(harness.Gateway)
+	process.Start()
+	c.awaitFiles(w)
+	c.requireAll(w)
+}
+
 func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
 	c := start(t, 1, 1, "--checkpoint-every=1h")
 	w := c.fill()

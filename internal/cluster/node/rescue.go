@@ -18,6 +18,14 @@ func (h *host) rescue(replacement string) error {
 	return h.noteRescued(shard.Rescue(h.ctx, h.dir, replacement, aside.Rescued(h.dir)))
 }
 
+// discard removes a folder that no checkpoint replaces, since the replica will replay the whole log.
+func (h *host) discard() error {
+	if err := shard.RescueAll(h.dir, aside.Rescued(h.dir)); err != nil {
+		return err
+	}
+	return os.RemoveAll(h.dir)
+}
+
 func (h *host) noteRescued(blobs int, err error) error {
 	if blobs > 0 {
 		slog.Info("keeping content that may have no other copy, until no repository can need it", "shard", h.number, "blobs", blobs)
@@ -30,13 +38,27 @@ func (r *replica) holdContentUntilCaughtUp() {
 	release := r.engine.HoldContent()
 	r.tasks.Go(func() {
 		defer release()
-		_ = r.moved.Until(r.ctx, r.hasCaughtUp) // Or the replica has ended.
+		// Each wait also ends with the replica.
+		_ = r.moved.Until(r.ctx, func() bool { return r.hasCaughtUp() && !r.hasOlderPushPending() })
+		published := r.received.Load()
+		_ = r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= published })
 	})
+}
+
+func (r *replica) hasOlderPushPending() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.pending {
+		if s.mayBeOnDisk {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *replica) hasCaughtUp() bool { return r.applied.Load() >= r.firstHead }
 
-// rescueUnplaced is called when one of them can't be. Searches don't wait for it.
+// rescueUnplaced is called when such a push is given up. Searches don't wait for it.
 func (r *replica) rescueUnplaced() {
 	release := r.engine.HoldContent()
 	r.tasks.Go(func() {

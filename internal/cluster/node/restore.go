@@ -97,7 +97,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		}
 	}
 	if len(list) == 0 {
-		return os.RemoveAll(r.dir) // The whole log is still there.
+		return r.discard() // The whole log is still there.
 	}
 	// If a restored replica goes bad too, the fault may be in the newest checkpoint.
 	if r.failures > 0 && r.failures%2 == 0 {
@@ -107,11 +107,11 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 	err := r.download(list)
 	switch {
 	case errors.Is(err, objstore.ErrUnread) && kept.LogFloor == 0 && contents == nil:
-		return os.RemoveAll(r.dir)
+		return r.discard()
 	case !errors.Is(err, checkpoint.ErrDamaged):
 		return err
 	case kept.LogFloor == 0:
-		return os.RemoveAll(r.dir)
+		return r.discard()
 	case r.beyondMending != kept.List[0].Id && aside.Has(r.dir):
 		unmended := r.mendFromSpares(kept)
 		if !errors.Is(unmended, shard.ErrDamaged) {

@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 	"iter"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -21,6 +23,23 @@ func Rescue(ctx context.Context, old, replacement, target string) (blobs int, er
 	staying := openSegments(replacement)
 	defer staying.release()
 	return rescue(ctx, segmentsIn(old), staying.has, target)
+}
+
+// RescueAll is Rescue for a folder that nothing replaces. It moves the segments, so old can't be opened afterwards.
+func RescueAll(old, target string) error {
+	files := segmentFiles([]string{old})
+	if len(files) == 0 {
+		return nil
+	}
+	if err := durable.MkdirAll(target); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if err := os.Rename(file.Name, filepath.Join(target, filepath.Base(file.Name))); err != nil {
+			return err
+		}
+	}
+	return durable.Sync(target)
 }
 
 // RescueUnplaced is Rescue for the shard's content that no location or staged push keeps. See HoldContent.
