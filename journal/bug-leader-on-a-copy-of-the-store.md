@@ -27,9 +27,9 @@ A tester of the core then ran an S3 server that gives the present as `Last-Modif
 
 **What can't be told.** A lone leader whose store is swapped for a copy that lacks nothing has seen just what a move looks like, and goes on. Every acknowledged push is then in the copy, and the old store is refused.
 A snapshot of the whole disk keeps the ctimes. Every call then gives what the real store would after losing its newest objects, so the earlier rule is all that is left: the archive must reach the snapshot horizon.
-The same holds for a copy that has lost both objects of the marker. Only a copy's newest objects are looked for, since all would take a listing of the whole store. So the manual says to finish a copy after the cluster has stopped.
+The same holds for a copy that has lost both objects of the marker. Only a copy's newest objects and the bundles of pending pushes are looked for. All would take a listing of the whole store, and an object that the original had lost too would forbid the move. Shards can store the rest again. So the manual says to finish a copy after the cluster has stopped.
 
 **Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
-`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.
+`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestACopyWithTheWholeArchive…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.
 
 **Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one after each object. On a store that takes 3 seconds for each request, a tester of the operator's tools saw a push go from 5 to 7 seconds to 12 to 14. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.

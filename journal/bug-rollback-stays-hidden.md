@@ -12,7 +12,7 @@ One cache can stop the cluster no more easily than before: the note must pass it
 **Fix, for the time until a process reports.** With the shard processes down, a cluster that was rolled back and one that was only restarted are the same in every byte that a running process can read. So they must answer alike.
 The first attempt stopped there, and called a fix impossible. But both may answer 503. A catalog that starts now asks every shard process to find its newest entry in the log, and until then lets only the admin read, whose rights aren't in the log.
 It goes on when all have, or 3 seconds after the first. A process that can't find its entry stops the cluster instead.
-A tester of the store's fixes found two faults in that. Such a process objected only through the log, so it passed for a dead one while the log took no write; it now tells the catalog outright. And a new gateway was ready while users were still refused.
+A tester of the store's fixes found two faults in that. Such a process objected only through the log, so it passed for a dead one while the log took no write; it now tells the catalog outright, and a catalog that is sent such a report later asks all processes again. And a new gateway was ready while users were still refused.
 
 | Option | Why not |
 |---|---|

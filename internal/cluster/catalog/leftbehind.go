@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -14,7 +16,7 @@ import (
 
 // A copy of the store that was made under the last leader has the marker, and may lack acknowledged pushes. So a
 // copy becomes the cluster's store only at the start of a term, if no catalog on the original has taken the lead,
-// and if it has the archive's newest object and all that the log has named since. That is how a store is moved.
+// and if it has the archive's newest object, all that the log has named since, and every pending push. That is how a store is moved.
 // The original may have lost those same objects, so only the absence of minutes of its archive stops a catalog.
 
 var errLeftBehind = fmt.Errorf("%w (this one has an earlier state of the cluster's store)", archive.ErrOtherStore)
@@ -83,11 +85,31 @@ func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, 
 	if err != nil {
 		return false, err
 	}
-	err = r.findAll(ctx, newest)
+	unindexed, err := r.unindexedBundles()
+	if err != nil {
+		return false, err
+	}
+	err = r.findAll(ctx, append(newest, unindexed...))
 	if errors.Is(err, objstore.ErrNotFound) {
 		return true, nil
 	}
 	return false, err
+}
+
+// unindexedBundles returns those of the pushes that are yet to be published, which no shard could store again.
+func (r *replica) unindexedBundles() ([]string, error) {
+	bundles := map[string]bool{}
+	err := r.read(func(v *state.View) error {
+		for _, queue := range v.Pending() {
+			for _, pending := range queue {
+				for _, ref := range pending.Push.Bundles {
+					bundles[ref.Object] = true
+				}
+			}
+		}
+		return nil
+	})
+	return slices.Collect(maps.Keys(bundles)), err
 }
 
 // newestObjects returns the archive's newest object, and those that the entries from its start on have named.

@@ -80,6 +80,21 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 			require.Equal(c.t, refused, only.refusals(ada))
 		})
 	})
+	t.Run("one objects late, while the log takes no write", func(t *testing.T) {
+		restartWithSilent(t, func(c *cluster, only *member) {
+			c.silent.Delete("first")
+			time.Sleep(2 * witnessGrace)
+			require.Equal(c.t, answered, only.refusals(ada))
+
+			c.logFull.Store(true)
+			c.objecting.Store("second", true)
+			c.silent.Clear()
+			lost := &wire.ReportLostEntry{Epoch: c.head() + 1000, Hash: 1}
+			_, err := c.Submit(c.t.Context(), &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: lost}})
+			require.Error(c.t, err)
+			require.Equal(c.t, refused, only.refusals(ada))
+		})
+	})
 	t.Run("both are replaced", func(t *testing.T) {
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.join("third")

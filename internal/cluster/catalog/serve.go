@@ -250,6 +250,10 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	if err != nil {
 		return nil, err
 	}
+	// The log may take no write just now, and the report must not wait for that.
+	if cmd.GetReportLostEntry() != nil && r.witnessed.Swap(false) {
+		go r.hearWitnesses()
+	}
 	result, err := r.submit(ctx, cmd)
 	if err != nil || result.Overtaken {
 		return result, err

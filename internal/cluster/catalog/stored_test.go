@@ -207,6 +207,22 @@ func TestAnOldCopyUnderALoneLeaderDoesNotPassForAStoreThatLostItsMarker(t *testi
 	})
 }
 
+// A copy that is begun while the cluster runs may pass a folder before a bundle comes, and reach the archive last.
+func TestACopyWithTheWholeArchiveIsRefusedIfItLacksAPendingPush(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		bundle := c.upload(c.store, "bundle")
+		require.NoError(t, c.submitFrom(c.store, acceptOf("o/a", bundle)))
+		time.Sleep(10 * archiveEvery)
+		only := c.members[0]
+		require.NoError(t, only.stop())
+		c.store = c.copyOfStore()
+		require.NoError(t, c.store.Delete(t.Context(), bundle))
+		only.start()
+		time.Sleep(3 * unfitElectionAfter)
+		require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
+	})
+}
+
 func TestACopyThatFailsForAMomentDoesNotPassForAStoreThatLostItsMarker(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
