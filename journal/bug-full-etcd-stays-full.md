@@ -16,3 +16,5 @@ With an etcd of one's own both can't hold: Spur doesn't set that quota, and a lo
 **Tests.** `TestANearlyFullEtcdTakesRemovalsAndEmptiesItself` and `TestTheReserveLiesAboveTheQuotaThatWasAskedFor`.
 
 **Cost.** A member may take 16 GiB of disk and not 8, and etcd advises at most 8. It gets there only after checkpoints have failed for hours. An etcd before 3.6 doesn't tell its quota, and fills as before.
+
+At first the catalog logged `space exceeded` only once etcd's measured size had reached the reserve. A burst of large writes is refused some seconds before that, so each refusal now logs it too, once a minute.

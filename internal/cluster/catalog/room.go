@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -73,14 +75,21 @@ func (r *room) take(size int) bool {
 	return true
 }
 
+var crowdingLog = rate.Sometimes{Interval: time.Minute}
+
+func warnOfCrowding() {
+	crowdingLog.Do(func() {
+		slog.Warn("etcd's space exceeded what ordinary writes may take, so they are refused until checkpoints let the log be trimmed")
+	})
+}
+
 func (r *replica) watchRoom() {
 	r.every(roomCheck, "room", func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, roomCheck)
 		defer cancel()
-		wasCrowded := r.room.crowded()
 		r.room.observe(r.Log.Members(ctx))
-		if r.room.crowded() && !wasCrowded {
-			slog.Warn("etcd's space exceeded what ordinary writes may take, so they are refused until checkpoints let the log be trimmed")
+		if r.room.crowded() {
+			warnOfCrowding()
 		}
 		return nil
 	})
@@ -91,6 +100,7 @@ func (r *replica) checkRoom(cmd *wire.Command) *wire.Refusal {
 	if r.room.take(cmd.SizeVT()) || r.mayUseReserve(cmd) {
 		return nil
 	}
+	warnOfCrowding()
 	return &wire.Refusal{
 		Code: api.CodeUnavailable, Message: "the log is nearly full, and takes only removals and small changes of settings until it has been trimmed",
 		Hint: "Try again later. Remove a team's members with PATCH, a thousand at a time. The catalog's log says why its checkpoints fail.",

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -124,7 +125,18 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 
 // Identify implements wire.CatalogServer.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.IdentifyResponse, error) { return v.Identify(req, time.Now()), nil })
+	var witnessed bool
+	return readAfter(s, func(r *replica) error {
+		witnessed = r.witnessed.Load()
+		return r.catchUp(ctx)
+	}, func(v *state.View) (*wire.IdentifyResponse, error) {
+		resp := v.Identify(req, time.Now())
+		// A log that was rolled back lacks good tokens.
+		if !witnessed && slices.ContainsFunc(resp.Owners, func(o *wire.TokenOwner) bool { return !o.Live }) {
+			return nil, errUnwitnessed
+		}
+		return resp, nil
+	})
 }
 
 // GetCheckpoints implements wire.CatalogServer.
