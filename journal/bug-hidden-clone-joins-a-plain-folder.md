@@ -12,3 +12,5 @@ A tester of the clients found the same of any clone that was moved into a follow
 **Tests.** `TestACloneInAHiddenFolderIsNoPartOfAPlainFolder`, `TestACloneThatArrivesAfterTheSearchIsNoPartOfTheFolder`.
 
 **Cost.** Those files leave the index at the next push, which is an upgrade step. A plain folder's hidden folders are read once more for the notice.
+
+**Missed at first.** A tester of the fixes to pushing found that the notice passed over a linked work tree, as it does inside another work tree. It now names one in a plain folder's hidden folder: `TestALinkedWorkTreeInAHiddenFolderIsNamed`.

@@ -9,7 +9,8 @@
 **Fix.** The paths in hidden folders that the server has as git repositories are left out of the listing, and the notice names one. It is no error, since the push of `site` never covered it.
 
 **Still open.** A token that can only push has no list, and `spur up` reads it every 30 s. Looking up each hidden folder by name would take thousands of requests for one cache, and miss any name that `--repo` gave.
+A tester of the fixes to pushing added that such a token misses a clone in a visible folder too, and that a hidden clone that was never pushed leaves no record at all.
 
-**Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`. `TestATokenThatCanOnlyPushLeavesOutAHiddenWorkTreeWithoutItsGitFolder` is marked.
+**Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`. `TestACloneThatLosesItsGitFolderJoinsNoPlainFolder` is marked.
 
 **Cost.** Each hidden folder is compared with the server's paths, in memory. It wasn't timed.

@@ -13,3 +13,5 @@ Simply dropping the nested finding froze the repository that `spur sync` already
 **Tests.** `TestANestedRepositoryThatIsReachedInAnotherWayIsPushedOnceAndNotAsNested`, `TestANestedRepositoryKeepsItsNameWhenALinkAppears`, `TestANestedRepositoryWhosePathIsGivenStartsPublic`, `TestALinkToANestedRepositoryNeitherDoublesNorFreezesIt`, `TestNothingInAFormerRepositoryGoesUnnoticed`.
 
 **Cost.** None.
+
+**Missed at first.** A tester of the fixes to pushing linked to a nested repository that held another, which was then nested on both ways, and pushed twice. The first way now stands for it: `TestALinkToANestedRepositoryDoublesNoneInsideIt`.

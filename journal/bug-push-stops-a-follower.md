@@ -8,6 +8,8 @@
 
 **Fix.** A follower that has pushed the folder in one piece replaces the mark. So the outcome no longer depends on which of the two is first. One that starts later obeys the mark, as before. The push's hint says what a follower will do.
 
-**Test.** `TestAPushThatFindsANewCloneFirstStopsNoFollower`.
+**That leaked at first.** The follower knew its folders by their paths. A tester of the fixes to pushing pointed a followed link at a divided folder, whose `.env` became public. It now knows them with their links resolved.
+
+**Tests.** `TestAPushThatFindsANewCloneFirstStopsNoFollower`, `TestALinkThatIsPointedAtADividedFolderEndsNoDivision`.
 
 **Cost.** That push still exits with 2, and gives the plain subfolders private repositories of their own.

@@ -122,16 +122,16 @@ func (f *Found) addFolders(root string, inside contents, hiddenRepos []string) {
 
 // setRepeatsAside fills in Repeats. The source that stands for one finds any repository that was pushed under its names.
 func (f *Found) setRepeatsAside() {
-	direct := map[string]*Source{}
+	chosen := map[string]*Source{}
 	for _, source := range f.Sources {
-		if !source.IsNested {
-			direct[source.Origin.Place] = source
+		if !source.IsNested || chosen[source.Origin.Place] == nil {
+			chosen[source.Origin.Place] = source
 		}
 	}
 	var kept []*Source
 	for _, source := range f.Sources {
-		same := direct[source.Origin.Place]
-		if !source.IsNested || same == nil {
+		same := chosen[source.Origin.Place]
+		if !source.IsNested || same == source {
 			kept = append(kept, source)
 			continue
 		}
@@ -236,7 +236,7 @@ func (s *survey) divide(dir string, inside contents) contents {
 		return contents{repos: inside.repos, folders: append(known, dir), divided: inside.divided, hidden: inside.hidden}
 	}
 	s.split[dir] = true
-	delete(s.followed, dir)
+	delete(s.followed, LocalPlace(dir))
 	l, isKnown := s.layoutAt(dir)
 	if !isKnown {
 		inside.passedOver = append(inside.passedOver, dir)

@@ -92,7 +92,7 @@ func (f *follower) start(ctx context.Context) error {
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
 	for _, source := range sources {
-		source.isFollowed = !source.IsGit() && f.survey.followed[source.Path]
+		source.isFollowed = !source.IsGit() && f.survey.followed[source.Origin.Place]
 	}
 	PushAll(ctx, f.Client, sources, Options{}, io.Discard, func(source *Source, result Result, err error) {
 		if f.record(ctx, source, result, err) && result.Changed {
@@ -128,7 +128,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	if err == nil {
 		*state = followed{source: source, pushed: result.Commit}
 		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
-		f.survey.followed[source.Path] = !source.IsGit()
+		f.survey.followed[source.Origin.Place] = !source.IsGit()
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {

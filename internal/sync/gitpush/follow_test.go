@@ -230,3 +230,17 @@ func TestAPushThatFindsANewCloneFirstStopsNoFollower(t *testing.T) {
 		require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"), "the clone stays: %v", cloneStays)
 	}
 }
+
+func TestALinkThatIsPointedAtADividedFolderEndsNoDivision(t *testing.T) {
+	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1", "notes/n": "1"})
+	startFollower(t, s, me.Join("site"))
+	pushtest.Init(t, me.Join("site/tool"))
+	me.Write(pushtest.Files{"site/.env": "secret"})
+	startFollower(t, s, me.Join("site"))
+	require.NoError(t, os.Symlink("notes", me.Join("current")))
+	look := startFollower(t, s, me.Join("current"))
+	require.NoError(t, os.Remove(me.Join("current")))
+	require.NoError(t, os.Symlink("site", me.Join("current")))
+	look()
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+}

@@ -25,6 +25,14 @@ func pushedFolder(t *testing.T) (*pushtest.Server, pushtest.Dir) {
 	return s, src
 }
 
+// dropLayout leaves a folder's repository as an earlier release did.
+func dropLayout(t *testing.T, s *pushtest.Server, name string) {
+	commit := s.Repo(name).AcknowledgedCommit
+	earlier := api.PushHeader{Repo: name, Base: &commit, Commit: strings.TrimSuffix(commit, "+whole")}
+	_, err := s.Client.Push(t.Context(), client.Push{Header: earlier})
+	require.NoError(t, err)
+}
+
 func TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft(t *testing.T) {
 	for _, circumstance := range []string{"none", "push token", "new machine name", "renamed", "damaged", "link"} {
 		for _, given := range []string{".", ".."} {
@@ -105,10 +113,7 @@ func TestAPushThatADivisionOvertakesIsRefused(t *testing.T) {
 func TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed(t *testing.T) {
 	for clone, want := range map[string]string{"deps/tool": "refused", ".deps/tool": "me/src", "../tool": "me/src"} {
 		s, src := pushedFolder(t)
-		commit := s.Repo("me/src").AcknowledgedCommit
-		earlier := api.PushHeader{Repo: "me/src", Base: &commit, Commit: strings.TrimSuffix(commit, "+whole")}
-		_, err := s.Client.Push(t.Context(), client.Push{Header: earlier})
-		require.NoError(t, err)
+		dropLayout(t, s, "me/src")
 		pushtest.Init(t, src.Join(clone)).Commit(files{"d": "2"})
 		push(t, s, "its/own", src.Join(clone))
 		require.NoError(t, os.RemoveAll(src.Join(clone)))
@@ -135,6 +140,19 @@ func TestADivisionThatTheServerHasLostStillHolds(t *testing.T) {
 	require.Contains(t, pushUnnamed(t, s, src.Path), "refused")
 	restore()
 	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	pushUnnamed(t, s, src.Path)
+	require.Equal(t, firstFiles, s.Files("me/src"))
+}
+
+func TestADivisionByAnEarlierReleaseHoldsForATokenThatCanOnlyPush(t *testing.T) {
+	knownbug.Expect(t, "a token that can only push takes a folder whole that an earlier release divided")
+	s, src := pushedFolder(t)
+	dropLayout(t, s, "me/src")
+	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+	push(t, s, "src/tool", src.Join("tool"))
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	src.Write(files{".env": "secret"})
+	s.PushOnly = true
 	pushUnnamed(t, s, src.Path)
 	require.Equal(t, firstFiles, s.Files("me/src"))
 }

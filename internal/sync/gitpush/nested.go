@@ -53,6 +53,8 @@ func isLinked(workTree string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
+func isOwnRepo(path string) bool { return isRepo(path) && !isLinked(path) }
+
 // untrackedRepos returns the repositories inside a work tree that git neither tracks nor ignores, by their paths from there.
 func untrackedRepos(ctx context.Context, workTree string) (repos []string) {
 	for _, name := range untracked(ctx, workTree) {
@@ -90,7 +92,7 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 			return path
 		}
 	}
-	if path := repoUnder(ctx, f.hidden, places); path != "" {
+	if path := repoUnder(ctx, f.hidden, places, isRepo); path != "" {
 		return path
 	}
 	for _, workTree := range f.workTrees {
@@ -99,7 +101,7 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 		for i, name := range folders {
 			folders[i] = filepath.Join(workTree, name)
 		}
-		if path := repoUnder(ctx, folders, places); path != "" {
+		if path := repoUnder(ctx, folders, places, isOwnRepo); path != "" {
 			return path
 		}
 	}
@@ -107,12 +109,12 @@ func (f *Found) LeftOutRepo(ctx context.Context) string {
 }
 
 // repoUnder returns the first repository at or under the folders that is at none of the places, or "".
-func repoUnder(ctx context.Context, folders []string, places map[string]bool) (first string) {
+func repoUnder(ctx context.Context, folders []string, places map[string]bool, counts func(path string) bool) (first string) {
 	visit := func(path string, entry fs.DirEntry, _ error) error {
 		switch {
 		case first != "" || ctx.Err() != nil:
 			return fs.SkipAll
-		case entry == nil || !entry.IsDir() || !isRepo(path) || isLinked(path):
+		case entry == nil || !entry.IsDir() || !counts(path):
 			return nil // What can't be read can't be pushed either.
 		}
 		if !places[LocalPlace(path)] {

@@ -155,13 +155,26 @@ func TestARenamedFolderThatHasChangedHealsItsRepository(t *testing.T) {
 	require.Equal(t, []string{"me/renamed"}, pushUnnamed(t, s, src.Path))
 }
 
-func TestATokenThatCanOnlyPushLeavesOutAHiddenWorkTreeWithoutItsGitFolder(t *testing.T) {
-	knownbug.Expect(t, "a hidden work tree that has lost its .git joins the plain folder, if the server's list doesn't show it")
-	s, src := pushedFolder(t)
-	pushtest.Init(t, src.Join(".deps/x")).Commit(files{"secret": "2"})
-	push(t, s, "its/own", src.Join(".deps/x"))
-	require.NoError(t, os.RemoveAll(src.Join(".deps/x/.git")))
-	s.PushOnly = true
-	pushUnnamed(t, s, src.Path)
-	require.Equal(t, firstFiles, s.Files("me/src"))
+func TestACloneThatLosesItsGitFolderJoinsNoPlainFolder(t *testing.T) {
+	for name, c := range map[string]struct {
+		path               string
+		isPushed, pushOnly bool
+	}{
+		"never pushed":       {".deps/x", false, false},
+		"push token":         {"theme", true, true},
+		"push token, hidden": {".deps/x", true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "a clone that has lost its .git joins the plain folder, if the server's list doesn't show it")
+			s, src := pushedFolder(t)
+			pushtest.Init(t, src.Join(c.path)).Commit(files{"secret": "2"})
+			if c.isPushed {
+				push(t, s, "its/own", src.Join(c.path))
+			}
+			require.NoError(t, os.RemoveAll(src.Join(c.path+"/.git")))
+			s.PushOnly = c.pushOnly
+			pushUnnamed(t, s, src.Path)
+			require.Equal(t, firstFiles, s.Files("me/src"))
+		})
+	}
 }

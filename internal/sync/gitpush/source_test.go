@@ -183,6 +183,25 @@ func TestACloneInAHiddenFolderIsNoPartOfAPlainFolder(t *testing.T) {
 	require.Equal(t, want, s.Files("me/site"))
 }
 
+func TestALinkedWorkTreeInAHiddenFolderIsNamed(t *testing.T) {
+	site, other := pushtest.Folder(t, t.TempDir(), files{"a": "1"}), pushtest.Init(t, t.TempDir())
+	other.Commit(files{"b": "2"})
+	other.Git("worktree", "add", site.Join(".trees/topic"))
+	_, found := discover(t, site.Path)
+	require.Equal(t, site.Join(".trees/topic"), found.LeftOutRepo(t.Context()))
+}
+
+func TestALinkToANestedRepositoryDoublesNoneInsideIt(t *testing.T) {
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	for _, path := range []string{"w", "w/n", "w/n/m"} {
+		pushtest.Init(t, src.Join(path)).Commit(files{"a": path})
+	}
+	s := pushtest.NewServer(t)
+	before := pushUnnamed(t, s, src.Path)
+	require.NoError(t, os.Symlink("w/n", src.Join("link")))
+	require.ElementsMatch(t, before, pushUnnamed(t, s, src.Path))
+}
+
 func TestAPlainFolderThatHasBecomeEmptyIsEmptied(t *testing.T) {
 	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/a": "1"})
 	pushtest.Init(t, src.Join("tool"))

@@ -24,7 +24,8 @@ type survey struct {
 	repoPaths, aboveRepos map[string]bool
 	// split are the paths of the folders that this survey has divided. A follower makes no repository of one while its repositories are away.
 	split map[string]bool
-	// followed are the paths of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
+	// followed are the places of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
+	// Their paths wouldn't do, since a link can be pointed at another folder.
 	followed map[string]bool
 	// nested remembers the repositories inside each work tree, by its path.
 	nested map[string][]string
@@ -170,7 +171,7 @@ func (s *survey) isDivided(dir string, holdsRepos bool) bool {
 	switch {
 	case !isKnown:
 		return holdsRepos || s.split[dir]
-	case l == beside || s.followed[dir]:
+	case l == beside || s.followed[LocalPlace(dir)]:
 		return false
 	case l == divided:
 		return true
