@@ -10,6 +10,8 @@
 
 **Still open.** A token that can only push has no list, and `spur up` reads it every 30 s. Looking up each hidden folder by name would take thousands of requests for one cache, and miss any name that `--repo` gave.
 A tester of the fixes to pushing added that such a token misses a clone in a visible folder too, and that a hidden clone that was never pushed leaves no record at all.
+That tester also had `spur up` publish such a clone during a plain `rm -rf`, which removed `.git` first and then took seconds. So it did with one that had taken the folder's path, and been refused.
+A follower could remember each path at which it saw a `.git`. That wasn't built: it would freeze a folder that is moved back, and disagree with every other pusher.
 
 **Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`. `TestACloneThatLosesItsGitFolderJoinsNoPlainFolder` is marked.
 
