@@ -21,7 +21,8 @@ So it lost that push. A replica that was restored for a bad file, or that alone 
 
 A restore first copies the content that its checkpoint lacks into `set-aside/shard-N.rescued`, where [a refill](bug-a-returning-replica-healed-nothing.md) finds it. It does so at every restore, since a replica can't know what may turn out to be lost.
 The folder is removed once the replica has caught up, no repository is damaged, and the shard's checkpoints are good.
-Only a refill takes content from it. A bad replica with no checkpoint to restore moves all its segments there (`TestABadReplicaWithNoCheckpointKeepsTheContentOfLostBundles`).
+Only a refill takes content from it. A bad replica with no checkpoint to restore moves all its segments there (`TestABadReplicaWithNoCheckpointKeepsTheContentOfLostBundles`). The first version of this fix removed them, which a tester also found.
+The folder of a shard that has moved is set aside, with or without its manifest, if the shard needs repair or may have lost what it has.
 
 Twins that took three or four pushes in turns, at random, then lost a push in 5 of 8 runs. A replica had staged and saved it, was restarted, and could no longer read it: the content was on its disk with no location, and merges dropped it.
 So a replica drops no content from its start until it has applied every push that was accepted by then, and rescues all that has no location if it goes on without a push from before its start. The next 8 runs lost nothing.

@@ -38,18 +38,18 @@ func (f *feed) dropStrays(ctx context.Context, cluster string, hosted map[uint32
 
 // dropStray sets a folder aside instead if it may have something that the cluster lacks.
 func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32) error {
-	contents, _ := shard.Inspect(dir) // Without a manifest its files are of no use.
-	if contents == nil {
+	contents, _ := shard.Inspect(dir) // It is nil if the manifest is lost.
+	if isLeftover := dir != f.shardDir(number); isLeftover && contents == nil {
 		return os.RemoveAll(dir)
 	}
-	if f.foreign(contents.Position, cluster, number) || f.predatesRecovery(contents.Position) {
+	if contents != nil && (f.foreign(contents.Position, cluster, number) || f.predatesRecovery(contents.Position)) {
 		return aside.Move(dir)
 	}
 	kept, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
 	if err != nil {
 		return err
 	}
-	if kept.Renewal != nil || kept.LastLoss > contents.Epoch {
+	if mayHaveLastCopy(contents, kept) {
 		return aside.Move(dir)
 	}
 	if !kept.AnyDamaged {
@@ -58,4 +58,12 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 		}
 	}
 	return os.RemoveAll(dir)
+}
+
+// mayHaveLastCopy takes nil for a folder that has lost its manifest. Its segments can still heal a repository.
+func mayHaveLastCopy(contents *shard.Contents, kept *wire.GetCheckpointsResponse) bool {
+	if contents == nil {
+		return kept.Renewal != nil || kept.AnyDamaged
+	}
+	return kept.Renewal != nil || kept.LastLoss > contents.Epoch
 }
