@@ -36,9 +36,25 @@ func (c cores) release() { <-c }
 // While a process is never idle, each of a search's steps waits for a time slice of the pushes'. During a rest, none does.
 type restingCores struct {
 	cores
-	mu sync.Mutex
+	// large has a place for each core. Only with one does a large push's work join the line for the cores.
+	large chan struct{}
+	mu    sync.Mutex
 	// owed is the rest that has yet to be taken.
 	owed time.Duration
+}
+
+func newRestingCores() *restingCores {
+	all := newCores()
+	return &restingCores{cores: all, large: make(chan struct{}, cap(all))}
+}
+
+// useFor is use for the work of a push. A small one waits for at most one piece of a large one's, however many of those there are.
+func (c *restingCores) useFor(isLarge bool, work func()) {
+	if isLarge {
+		c.large <- struct{}{}
+		defer func() { <-c.large }()
+	}
+	c.use(work)
 }
 
 // A rest is long enough for all of a search's steps. Its upper bound is for work that only seemed long, because the process was paused.

@@ -56,7 +56,22 @@ func TestALineOfPushesLeavesAQuarterOfTheCoresIdle(t *testing.T) {
 
 func TestAPauseOfTheProcessIsNotFollowedByALongRest(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	c := &restingCores{cores: newCores()}
+	c := newRestingCores()
 	require.Equal(t, longestRest, c.restAfter(time.Minute))
 	require.Zero(t, c.restAfter(0))
+}
+
+func TestASmallPushWaitsForOnePieceOfLargeOnesAtEachStep(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		c, began := newCluster(t), time.Now()
+		var large sync.WaitGroup
+		for range 100 {
+			large.Go(func() { c.working.useFor(true, func() { time.Sleep(time.Second) }) })
+		}
+		synctest.Wait()
+		c.must(full("c1"), inline("a", "1"))
+		require.LessOrEqual(t, time.Since(began), 2*time.Second, "it parses, and then compresses")
+		large.Wait()
+	})
 }

@@ -88,7 +88,7 @@ func New(cfg Config) *Ingester {
 		smallWork:     admit.NewRoom(smallWorkBudget),
 		spool:         admit.NewRoom(spoolBudget),
 		overdraft:     semaphore.NewWeighted(1),
-		working:       &restingCores{cores: newCores()},
+		working:       newRestingCores(),
 		decompressing: newCores(),
 		memory:        newMemoryPool(memoryBudget),
 		longLines:     semaphore.NewWeighted(longLineBudget),

@@ -256,7 +256,7 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 	}
 	var data []byte
 	var ref *wire.BundleRef
-	in.working.use(func() { data, ref = shared.Encode() })
+	in.working.useFor(len(parts) == 1 && shared.Size() > shareBytes, func() { data, ref = shared.Encode() })
 	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
 	if err != nil {
 		return err
