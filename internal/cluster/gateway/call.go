@@ -71,12 +71,14 @@ type call struct {
 	outer *call
 
 	// The rest is the door's. body is all of the request's, unless its route is streamed.
-	body    []byte
-	client  *admit.Client
-	account admit.Caller
-	room    *admit.Queue
-	held    []*admit.Ticket
-	endTurn func()
+	body        []byte
+	client      *admit.Client
+	account     admit.Caller
+	room, lobby *admit.Queue
+	held        []*admit.Ticket
+	endTurn     func()
+	// answerHasRoom says that the route takes room for its answer beforehand.
+	answerHasRoom bool
 }
 
 func newCall(w http.ResponseWriter, r *http.Request, id string, stallTime time.Duration) *call {

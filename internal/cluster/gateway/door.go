@@ -120,6 +120,8 @@ func (s *Server) recognize(c *call, route route) error {
 		}
 		owner = c.caller
 	}
+	c.lobby = s.lobby
+	c.answerHasRoom = route.load == listing || route.load == wholeTeam || route.load == toolCall
 	c.account, c.room = s.cfg.Queue.Caller(owner), s.readersRoom
 	if c.account.Writes() {
 		c.room = s.writersRoom
@@ -215,9 +217,7 @@ func (s *Server) takeBriefTurn(c *call, route route) error {
 // leave gives back all that the door reserved.
 func (c *call) leave() {
 	c.endTurn()
-	for _, ticket := range c.held {
-		ticket.Leave()
-	}
+	c.leaveRooms()
 }
 
 // mounted makes a route's handler of one from another package.

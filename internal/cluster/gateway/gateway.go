@@ -94,7 +94,7 @@ type Server struct {
 	ids     requestIDs
 	metrics *metrics
 	// The rooms hold the memory that the door gives out.
-	readersRoom, writersRoom, teamsRoom *admit.Queue
+	readersRoom, writersRoom, teamsRoom, lobby *admit.Queue
 	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
 	writersPlaces *admit.Queue
 	newTokens     *tokenChecker
@@ -177,7 +177,7 @@ func New(cfg Config) *Server {
 	cfg.StallTime = cmp.Or(cfg.StallTime, limits.StallTime)
 	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), started: time.Now()}
 	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
-	s.teamsRoom = admit.NewRoom(teamsRoomBytes)
+	s.teamsRoom, s.lobby = admit.NewRoom(teamsRoomBytes), admit.NewRoom(lobbyBytes)
 	s.writersPlaces = admit.NewRoom(writersCalls)
 	s.newTokens = newTokenChecker(cfg.Catalog)
 	s.metrics = newMetrics(cfg, s.writersPlaces)

@@ -16,6 +16,8 @@ import (
 const (
 	// roomBytes is the memory for bodies, lists, tool calls and large answers. Those who write have so much, and all others as much again.
 	roomBytes = 256 << 20
+	// lobbyBytes is for the answers that wait for room.
+	lobbyBytes = roomBytes / 2
 	// mostRoom is the most that one request is charged.
 	mostRoom = roomBytes / 4
 	// freeBytes of a body or an answer need no room, being of the order of a connection's own buffers.
@@ -42,9 +44,9 @@ func (r route) roomFor(bodyBytes int64) int64 {
 	return min(memory, mostRoom)
 }
 
-// takeRoom waits for memory, which the request holds to its end. It does nothing if the request has room already, or is part of one that has.
+// takeRoom waits for memory, which the request holds to its end. It does nothing if the request has room already, or is part of a tool call, which has.
 func (c *call) takeRoom(memory int64) error {
-	if memory == 0 || len(c.held) > 0 || c.outer != nil && len(c.outer.held) > 0 {
+	if memory == 0 || len(c.held) > 0 || c.outer != nil {
 		return nil
 	}
 	account := c.account
@@ -71,12 +73,30 @@ func (c *call) hold(room *admit.Queue, account admit.Caller, memory int64) error
 	return nil
 }
 
-// holdAnswer takes room for an answer that must wait for its reader.
+// holdAnswer takes room for an answer that must wait for its reader, unless its route's room covers it.
 func (c *call) holdAnswer(answer []byte) error {
-	if len(answer) <= freeAnswerBytes {
+	if len(answer) <= freeAnswerBytes || c.answerHasRoom || c.outer != nil {
 		return nil
 	}
-	return c.takeRoom(int64(cap(answer)))
+	memory := min(int64(cap(answer)), mostRoom)
+	// The answer is in memory while it waits for that room, so only so many may wait.
+	now, cancel := context.WithCancel(c.r.Context())
+	cancel()
+	waiting, err := c.lobby.Enter(now, c.account, admit.Need{Memory: memory})
+	if err != nil {
+		return err
+	}
+	defer waiting.Leave()
+	c.body = nil
+	c.leaveRooms()
+	return c.takeRoom(memory)
+}
+
+func (c *call) leaveRooms() {
+	for _, ticket := range c.held {
+		ticket.Leave()
+	}
+	c.held = nil
 }
 
 // readBody reads all of the body, even one that the handler will ignore. Otherwise net/http would wait for it at the answer's first byte.

@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -80,4 +85,31 @@ func TestAChunkedBodyKeepsOnlyTheRoomThatItNeeds(t *testing.T) {
 	}
 	c.eventually(func() bool { return catalog.stuck.Load() == changes })
 	require.EqualValues(t, changes*len(change)*bodyGrowth, c.server.writersRoom.State().Memory)
+}
+
+func TestLargeAnswersHaveRoomOrAreFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answerBytes, asked = 1 << 20, 40
+		room, lobby := admit.NewRoom(16*answerBytes), admit.NewRoom(8*answerBytes)
+		answer := make([]byte, answerBytes)
+		var refused atomic.Int32
+		for range asked {
+			c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), "", time.Minute)
+			c.account, c.room, c.lobby = "reader", room, lobby
+			go func() {
+				// Some have a body that needs room too.
+				if room.State().Memory < 4*answerBytes {
+					assert.NoError(t, c.takeRoom(freeBodyBytes*bodyGrowth))
+				}
+				if c.holdAnswer(answer) != nil {
+					refused.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		require.EqualValues(t, 8*answerBytes, room.State().Memory)
+		require.Equal(t, 4, room.State().Waiting)
+		require.EqualValues(t, asked-8-4, refused.Load())
+		time.Sleep(2 * doorPatience)
+	})
 }
