@@ -42,6 +42,9 @@ So a verdict needs some counted work, and if the machine can't do that within th
 That work is a 50th of the limit for a usual page with no hit. With five busy loops a core on a busy machine, and regexes that take 16 to 70 times the share, 2 and 6 of 12 searches didn't get so far, or their shards answered late. Before the new sample, that was 4 and 1.
 `TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` is marked as a known bug.
 
+The sample shrinks with the machine's speed, down to one allowance, and we refuse on it all the same, or no hopeless search would be refused there. A tester of the gateway had a whole page refused in 1, 12 and 20 of 25 tries, on 64 shards with 12 busy loops a core, and in none with 3 or 6.
+The sample goes by blob id, so trying again changes little. `TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate` is marked for that.
+
 For a page that lacks only a few hits, no sample is enough, and only all of the third would be. We refuse after an eighth, since a machine that is a few times too slow would otherwise refuse no such search.
 `TestTheClockGetsNoSmallPageRefusedWhoseOnlyHitsRankLate` is marked for that. An affordable page that the machine is too slow for gets `budget`, as the API says.
 
