@@ -17,6 +17,7 @@ At first any other stamp meant a copy, and a marker that couldn't be read meant 
 An object whose bytes have changed now counts as lost, and so does one that the store fails to give both before and after a probe. Without that probe, a tester of the store's fixes got a copy through by failing the store for 5 seconds.
 
 A tester of the core then ran an S3 server that gives the present as `Last-Modified`, and the leader started again every 4 seconds. So another stamp now counts only if it is still the same a second later. If it has moved on, the catalog warns, and goes by the marker alone.
+A store that sends no `Last-Modified` took no push at all, as a tester of the store's fixes found. Its objects now all get the same stamp.
 
 | Option | Why not |
 |---|---|

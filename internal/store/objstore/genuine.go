@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"time"
 )
 
 // rootWithin is how far into an XML answer its first element must begin.
@@ -21,8 +22,15 @@ type genuine struct{ http.RoundTripper }
 
 func (g genuine) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := g.RoundTripper.RoundTrip(request)
-	if err != nil || isFromStore(request, response) {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	if isFromStore(request, response) {
+		// The S3 client refuses an object without this header, which a proxy may drop. All stamps are then alike.
+		if response.Header.Get("Last-Modified") == "" {
+			response.Header.Set("Last-Modified", time.Unix(0, 0).UTC().Format(http.TimeFormat))
+		}
+		return response, nil
 	}
 	_ = response.Body.Close() // Nothing was written to it.
 	return nil, fmt.Errorf("the answer %q isn't S3's; is a proxy answering in the store's place?", response.Status)

@@ -297,3 +297,23 @@ func TestAnObjectThatFailsItsChecksumCanBeReadUnchecked(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, spoilt, data)
 }
+
+func TestAStoreThatSendsNoLastModifiedWorks(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 1)
+	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		recorded := httptest.NewRecorder()
+		healthy(recorded, r)
+		maps.Copy(w.Header(), recorded.Header())
+		w.Header().Del("Last-Modified")
+		w.WriteHeader(recorded.Code)
+		_, _ = w.Write(recorded.Body.Bytes())
+	})))
+	object := put(t, s.store, "c", []byte("content"))
+	got, err := s.store.Get(t.Context(), object, 0, -1)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(got))
+	stamp, err := s.store.Stamp(t.Context(), object)
+	require.NoError(t, err)
+	require.Zero(t, stamp)
+}
