@@ -10,7 +10,7 @@ And a copy of a store that had been adopted in the last four hours counted as ad
 **Fix.** A store also knows when it got an object, and no tool that copies can set that: a file's ctime, or S3's `Last-Modified`. The log records it for the marker. So a catalog knows a copy when it sees one, and there is one rule:
 a copy becomes the cluster's store only at the start of a term, after the catalogs on the original have had their turn, and if it has the archive's newest object and all that the log has named since.
 
-The leader checks the marker after it has found a push's objects, and after each of its own writes. On a copy it starts again, which ends its term. Without the marker it takes no push, and stores nothing more until it has judged the store anew.
+The leader checks the marker before and after it looks for the objects of a push or of its own checkpoints and trees, and after each object of the archive. On a copy it starts again, which ends its term. Without the marker it takes no push, and stores nothing more until it has judged the store anew.
 An archive now stands in for a lost marker only if it has no gap. The note of an adoption is deleted once the new marker is logged.
 
 At first any other stamp meant a copy, and a marker that couldn't be read meant waiting. The campaign of damage overwrote one of the marker's objects and made the other fail, and pushes stopped for good.
@@ -18,6 +18,8 @@ An object whose bytes have changed now counts as lost, and so does one that the 
 
 A tester of the core then ran an S3 server that gives the present as `Last-Modified`, and the leader started again every 4 seconds. So another stamp now counts only if it is still the same a second later. If it has moved on, the catalog warns, and goes by the marker alone.
 A store that sends no `Last-Modified` took no push at all, as a tester of the store's fixes found. Its objects now all get the same stamp.
+
+At first the marker was checked only after a push's objects. A tester of the whole release had the right store come back between the two, and a push was acknowledged that only the wrong one held.
 
 | Option | Why not |
 |---|---|
@@ -31,6 +33,6 @@ A snapshot of the whole disk keeps the ctimes. Every call then gives what the re
 The same holds for a copy that has lost both objects of the marker. Only a copy's newest objects and the bundles of pending pushes are looked for. All would take a listing of the whole store, and an object that the original had lost too would forbid the move. Shards can store the rest again. So the manual says to finish a copy after the cluster has stopped.
 
 **Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
-`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestACopyWithTheWholeArchive…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.
+`TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestACopyWithTheWholeArchive…`, `TestNoPushGoesIntoAWrongStore…`, `TestACheckpointThatWentPartly…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.
 
-**Cost.** A push waits for one more `HEAD` by the leader, and the archive makes one after each object. On a store that takes 3 seconds for each request, a tester of the operator's tools saw a push go from 5 to 7 seconds to 12 to 14. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.
+**Cost.** A push waits for two more `HEAD`s by the leader, and the archive makes one after each object. On a store that takes 3 seconds for each request, a tester of the operator's tools saw a push go from 5 to 7 seconds to 12 to 14 with only one of the two. The first start on a moved store takes no write for 3 seconds. The marker has one more field in log format 4.

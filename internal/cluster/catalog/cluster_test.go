@@ -90,6 +90,8 @@ type member struct {
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// onPut, if set, is told the kind of each object that it stores.
 	onPut atomic.Pointer[func(kind string)]
+	// afterGet, if set, is told of each object that it has read.
+	afterGet atomic.Pointer[func(name string)]
 	// remounted, if set, has taken the place of the store that it started with.
 	remounted atomic.Pointer[memstore.Store]
 }
@@ -277,6 +279,9 @@ func (s memberStore) failsFor(name string) bool {
 func (s memberStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if s.failsFor(name) {
 		return nil, syscall.EIO
+	}
+	if hook := s.m.afterGet.Load(); hook != nil {
+		defer (*hook)(name)
 	}
 	return s.mounted().Get(ctx, name, offset, length)
 }

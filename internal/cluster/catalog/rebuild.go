@@ -173,9 +173,6 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	}); err != nil {
 		return nil, err
 	}
-	if err := j.proveStore(ctx); err != nil {
-		return nil, err
-	}
 	refusal, err := j.command(ctx, &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: &wire.MoveTree{Repo: j.repo, PushNumber: commit.Number, Tree: commit.Tree}}})
 	if refusal != nil {
 		return nil, errors.New(refusal.Message)

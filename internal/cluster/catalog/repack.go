@@ -96,9 +96,6 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	if err != nil {
 		return err
 	}
-	if err := r.proveStore(ctx); err != nil {
-		return err
-	}
 	for _, run := range moved {
 		run.Object, run.ObjectSize = name, uint64(len(data))
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // A fresh copy of the store has the marker, so a marker can't show that an upload reached the cluster's store.
-// So the leader looks for each object in its own store before the log names it, and then makes sure that this is still no copy.
+// So the leader looks for each object in its own store before the log names it, and makes sure that this store is still the cluster's.
 
 // findsAtOnce lets the largest push or checkpoint pass in a second or two.
 const findsAtOnce = 32
@@ -35,6 +35,10 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	if cmd.Store == nil {
 		return nil
 	}
+	return r.findNewObjects(ctx, cmd)
+}
+
+func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
 	var objects []string
 	if err := r.read(func(v *state.View) error {
 		objects = v.NewObjects(cmd)
@@ -53,9 +57,7 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 	if !r.leads() {
 		return errNotLeader
 	}
-	lookup := r.findAll(ctx, objects)
-	// A leader on the wrong store blames no uploader. The command waits for the next leader.
-	err := cmp.Or(r.checkNotSwapped(ctx, cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker)), lookup)
+	err := r.findInOwnStore(ctx, objects)
 	switch {
 	case err == nil:
 		return nil
@@ -63,6 +65,17 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 		return api.Errorf(wire.CodeNotStored, "Give every process the same --store.", "the store of the catalogs' leader lacks what was just stored: %v", err)
 	}
 	return rpc.Unavailable("the catalogs' leader can't read the object store: %v", err)
+}
+
+// findInOwnStore checks the marker before and after, since another store may take the place of the leader's, or give it back, at any moment.
+func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
+	marker := cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker)
+	if err := r.checkNotSwapped(ctx, marker); err != nil {
+		return err
+	}
+	lookup := r.findAll(ctx, objects)
+	// A leader on the wrong store blames no uploader. The command waits for the next leader.
+	return cmp.Or(r.checkNotSwapped(ctx, marker), lookup)
 }
 
 // findAll makes one request for the pushes that share an object, and arrive together.

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -161,6 +162,50 @@ func TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoPushGoesIntoAWrongStoreThatIsGoneAgainOnceItsObjectsWereFound(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		require.NoError(t, c.pushInto(c.store, "o/first"))
+		marker, err := c.marker(t.Context())
+		require.NoError(t, err)
+		only, wrong := c.members[0], memstore.New()
+		bundle := c.upload(wrong, "bundle")
+		only.afterGet.Store(new(func(name string) {
+			if name == bundle {
+				only.remounted.Store(nil)
+			}
+		}))
+		only.remounted.Store(wrong)
+		astray := acceptOf("o/astray", bundle)
+		astray.Store = &marker.Id
+		_, err = c.Submit(t.Context(), astray)
+		require.Error(t, err)
+	})
+}
+
+func TestACheckpointThatWentPartlyIntoAWrongStoreIsNotCommitted(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		only, wrong := c.members[0], memstore.New()
+		only.onPut.Store(new(func(kind string) {
+			only.remounted.Store(nil)
+			if kind == checkpoint.Kind && len(wrong.Names()) == 0 {
+				only.remounted.Store(wrong)
+			}
+		}))
+		time.Sleep(checkpointEvery + 2*renewalCheck)
+		require.NotEmpty(t, wrong.Names())
+		anchor, err := c.log.Anchor(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, anchor)
+
+		time.Sleep(checkpointEvery)
+		anchor, err = c.log.Anchor(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, anchor, "the next one is committed")
+	})
 }
 
 func TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing(t *testing.T) {

@@ -46,8 +46,11 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 	}()
 }
 
-// command runs one of the leader's own. The objects that it names must have passed proveStore.
+// command runs one of the leader's own. It looks for the new objects as for a push's, since the store may have changed during their upload.
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
+	if err := r.findNewObjects(ctx, cmd); err != nil {
+		return nil, err
+	}
 	cmd.Id = wire.NewCommandID()
 	result, err := r.submit(ctx, cmd)
 	return result.GetRefusal(), err
