@@ -52,18 +52,11 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	if mayHaveLastCopy(contents, kept) {
 		return aside.Move(dir)
 	}
-	if !kept.AnyDamaged {
-		if err := os.RemoveAll(aside.Rescued(dir)); err != nil {
-			return err
-		}
-	}
-	return os.RemoveAll(dir)
+	return errors.Join(os.RemoveAll(aside.Rescued(dir)), os.RemoveAll(dir))
 }
 
-// mayHaveLastCopy takes nil for a folder that has lost its manifest. Its segments can still heal a repository.
+// mayHaveLastCopy takes nil for a folder that has lost its manifest. While a repository is damaged, any
+// folder's segments may have a part of it that no checkpoint has.
 func mayHaveLastCopy(contents *shard.Contents, kept *wire.GetCheckpointsResponse) bool {
-	if contents == nil {
-		return kept.Renewal != nil || kept.AnyDamaged
-	}
-	return kept.Renewal != nil || kept.LastLoss > contents.Epoch
+	return kept.Renewal != nil || kept.AnyDamaged || contents != nil && kept.LastLoss > contents.Epoch
 }

@@ -18,6 +18,7 @@ func TestAMovedShardsFolderIsKeptIfItMayHaveALastCopy(t *testing.T) {
 	}{
 		"it is past the last loss":        {whole, &wire.GetCheckpointsResponse{LastLoss: 4}, false},
 		"it is from before a loss":        {whole, &wire.GetCheckpointsResponse{LastLoss: 6}, true},
+		"it is past a loss that lasts":    {whole, &wire.GetCheckpointsResponse{LastLoss: 4, AnyDamaged: true}, true},
 		"no manifest, and all is well":    {nil, &wire.GetCheckpointsResponse{LastLoss: 6}, false},
 		"no manifest, during a repair":    {nil, &wire.GetCheckpointsResponse{Renewal: &wire.Renewal{Through: 1}}, true},
 		"no manifest, while data is lost": {nil, &wire.GetCheckpointsResponse{LastLoss: 6, AnyDamaged: true}, true},
