@@ -24,7 +24,8 @@ A tester of the store's fixes found two faults in that. Such a process objected 
 | Have each revocation synced on the shards' disks before it is answered | A cache could then hold up a revocation, and the shards may be down again at the start |
 
 **What can't be told.** If each process that is up within those 3 seconds has an old or an empty disk too, then every disk in the running cluster is an old copy. That passes for a restart, until a newer one is back.
-With no shard process up, a revoked push token can't be told from a good one, whose push must be taken. It can read nothing, and its pushes stay after the recovery.
+With no shard process up, a revoked push token can push again, and no fix for that is possible. The cluster that was only restarted must take that same push, which is promised to need no shard, and the two clusters can't be told apart.
+Such a token can read nothing. Its pushes stay after the recovery.
 
 **Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -126,6 +127,20 @@ func TestALeaderWhoseStoreIsSwappedForACopyGivesWay(t *testing.T) {
 		leads.remounted.Store(copied)
 		time.Sleep(3 * electionAfter)
 		assert.Error(t, c.pushInto(copied, "o/astray"))
+		assert.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
+func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
+	knownbug.Expect(t, "a fresh snapshot of the store's disk, or a replica that keeps its times, passes for the store")
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		snapshot := c.store.Snapshot()
+		require.NoError(t, c.pushInto(c.store, "o/acknowledged"))
+		leads.remounted.Store(snapshot)
+		time.Sleep(3 * electionAfter)
+		assert.Error(t, c.pushInto(snapshot, "o/astray"))
 		assert.NoError(t, c.pushInto(c.store, "o/next"))
 	})
 }

@@ -122,6 +122,13 @@ func (s *Store) ListArchive(ctx context.Context, each func(name string) error) e
 	})
 }
 
+// Snapshot returns a copy that keeps the stamps, as one of a whole disk does.
+func (s *Store) Snapshot() *Store {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Store{objects: maps.Clone(s.objects)}
+}
+
 // Names returns all names, sorted.
 func (s *Store) Names() []string {
 	s.mu.Lock()
