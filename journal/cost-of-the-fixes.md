@@ -12,6 +12,8 @@ and a row's cost is its difference from the row before. The fixes within a row w
 | e413a2f | Shared sights, a look at the marker after each upload, the order of an entry's commands, signed cursors | 7.06, 7.03, 7.04 (3.42, 3.07, 3.59) | 39.5, 40.8, 38.2 (25.4, 22.3, 24.8) | 62.9, 65.0, 62.5 (60.0, 58.8, 61.6) | 136, 141, 136 (131, 137, 136) | 325, 315, 314 (264, 230, 257) |
 | 9016af2 | Sights from what is live, the leader's look at each object, waits for twins, the writers' queue, stamped tokens, and a hold for rewrites that was undone afterwards | 5.76, 5.77, 6.21 (3.67, 3.38, 3.79) | 27.0, 27.2, 26.8 (26.0, 24.7, 25.8) | 61.6, 61.8, 64.6 (63.8, 62.1, 64.0) | 133, 138, 138 (137, 141, 139) | 294, 291, 299 (272, 243, 269) |
 | fc32b09 | The mends of those, and bounds on a process's garbage | 6.15, 5.99, 6.16 (3.80, 3.49, 3.58) | 27.7, 29.0, 30.9 (27.4, 22.2, 26.5) | 63.2, 63.9, 66.0 (65.1, 62.2, 63.3) | 136, 140, 137 (135, 140, 138) | 306, 300, 306 (275, 245, 257) |
+| ebced97 | Tokens checked together, new budgets for pushes, pins for slow readers, the marker's stamps, opening repositories, long paths on disk | 6.14, 6.81, 6.33 (3.77, 3.66, 3.72) | 30.1, 32.8, 28.6 (26.5, 25.6, 26.7) | 63.2, 66.1, 65.7 (64.0, 62.6, 62.7) | 139, 151, 140 (138, 139, 140) | 307, 316, 310 (272, 261, 265) |
+| ddb0247 | The mends of those, and a look at the marker before the leader looks for objects | 5.94, 5.82, 6.48 (3.74, 3.68, 3.67) | 29.6, 27.6, 28.3 (27.3, 25.7, 26.2) | 63.6, 63.9, 65.6 (63.5, 65.0, 61.6) | 145, 137, 151 (139, 138, 130) | 301, 296, 318 (272, 257, 263) |
 
 No search failed in any run. Sights are nearly all of the cost, and we kept them, since they close a leak.
 
@@ -19,3 +21,4 @@ We guessed that cache entries which each signed-in search left behind were the c
 The prototype had cost a plain search 1 to 8% on a shard that took no pushes.
 
 At fc32b09 the p99 of a change of access was 177, 140 and 166 ms (120, 112, 87), and the p50 until a push is searchable 200, 167 and 203 ms (164, 185, 148).
+These runs used a store in a folder. On S3, each look at the marker is one more round trip before a push is acknowledged.

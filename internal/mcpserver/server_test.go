@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -132,7 +133,9 @@ func TestAPathThatIsNotUTF8CanBeOpenedAsItIsShown(t *testing.T) {
 	require.Contains(t, text, `"caf\xe9"`)
 
 	for given, want := range map[string]string{`caf\xe9`: "caf\xe9", `a\xff`: `a\xff`, `caf\xc3\xa9\x2d.mount`: `caf\xc3\xa9\x2d.mount`} {
+		var firstAsked atomic.Pointer[string]
 		server := func(w http.ResponseWriter, r *http.Request) {
+			firstAsked.CompareAndSwap(nil, new(r.FormValue("path")))
 			if r.FormValue("path") != want {
 				w.WriteHeader(http.StatusNotFound)
 				_ = api.Encode(w, api.ErrorResponse{Error: api.Errorf(api.CodeNotFound, "", "no such path")})
@@ -144,6 +147,7 @@ func TestAPathThatIsNotUTF8CanBeOpenedAsItIsShown(t *testing.T) {
 		for _, tool := range []string{"read_file", "list_folder"} {
 			_, failed := call(t, server, tool, arguments{"repo": "o/r", "path": given})
 			require.False(t, failed, "%s of %s", tool, given)
+			require.Equal(t, given, *firstAsked.Swap(nil), "a file that has the very name comes first")
 		}
 	}
 }

@@ -60,6 +60,7 @@ func TestTwinsThatEachLackAnotherLostBundleDoNotWaitForEachOther(t *testing.T) {
 		c.Await("the push to be saved", func(ctx context.Context) error { return findOnDisk(ctx, behind, w["o/two"]) })
 	})
 	ahead.Start()
+	c.awaitLog("going on without a push that is lost", ahead, behind)
 	c.requireHealed(w)
 }
 

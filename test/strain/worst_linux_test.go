@@ -1,6 +1,7 @@
 package strain_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -251,5 +252,11 @@ func TestTheLongPathsOfManyRepositoriesDoNotAddUp(t *testing.T) {
 		require.Equal(t, answered, s.send(t.Context(), clientAt(0), push))
 	}
 	harness.AwaitSettled(t, s.Admin)
-	require.Less(t, s.Processes(harness.Shard)[0].Memory(), int64(repos*limits.RepoOverlengthBytes))
+	// Indexing and merging take memory for a while. What must not add up is that which stays.
+	harness.Eventually(t, "the shard process to hold less than its paths", func(context.Context) error {
+		if held := s.Processes(harness.Shard)[0].Memory(); held == 0 || held >= repos*limits.RepoOverlengthBytes {
+			return fmt.Errorf("it holds %d MB", held>>20)
+		}
+		return nil
+	})
 }

@@ -142,7 +142,8 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 		return err
 	}
 	if !owner.Live {
-		return s.refuseToken(c, address, timeout)
+		deadline, _ := ctx.Deadline()
+		return s.refuseToken(c, address, time.Until(deadline))
 	}
 	s.cfg.Queue.Learn(c.caller, owner)
 	return nil
@@ -150,12 +151,12 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 
 // refuseToken takes a turn, which slows a flood. It then has the catalog give the refusal,
 // which is 503 while its log may be an old copy that lacks a valid token.
-func (s *Server) refuseToken(c *call, address string, timeout time.Duration) error {
+func (s *Server) refuseToken(c *call, address string, catalogTime time.Duration) error {
 	c.account = admit.RefusedTokens(address)
 	if err := s.takeTurn(c, cost.Request); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
+	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
 	defer cancel()
 	if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -219,6 +220,31 @@ func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 				require.LessOrEqual(t, time.Since(began), 600*time.Millisecond)
 			}
 		}
+	})
+}
+
+// lateRefusal is slow to say that a token isn't live, and then silent.
+type lateRefusal struct{ Catalog }
+
+func (lateRefusal) Identify(_ context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	time.Sleep(400 * time.Millisecond)
+	return &wire.IdentifyResponse{Owners: slices.Repeat([]*wire.TokenOwner{{}}, len(req.TokenHashes))}, nil
+}
+
+func (lateRefusal) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.BeginResponse, error) {
+	<-ctx.Done()
+	return nil, rpc.Unavailable("no catalog answered")
+}
+
+func TestTheRefusalOfATokenKeepsToTheSearchsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := New(Config{Catalog: lateRefusal{}, Queue: admit.New(), Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word&timeout_ms=600", nil)
+		request.Header.Set("Authorization", "Bearer new")
+		answer, began := httptest.NewRecorder(), time.Now()
+		server.ServeHTTP(answer, request)
+		require.Equal(t, http.StatusServiceUnavailable, answer.Code)
+		require.LessOrEqual(t, time.Since(began), 600*time.Millisecond)
 	})
 }
 

@@ -383,9 +383,11 @@ func TestTheClockGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
 
 func TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
 	knownbug.Expect(t, "on cores too busy for a large enough sample, an affordable page whose only matches rank late is refused")
-	var err error
-	synctest.Test(t, func(t *testing.T) { _, err = withLateHits(50, 32).ask(t) })
-	require.NoError(t, err)
+	for _, slowness := range []time.Duration{16, 32} {
+		var err error
+		synctest.Test(t, func(t *testing.T) { _, err = withLateHits(50, slowness).ask(t) })
+		require.NoError(t, err, "at a %dth of the speed", slowness)
+	}
 }
 
 func TestTheClockGetsNoSmallPageRefusedWhoseOnlyHitsRankLate(t *testing.T) {

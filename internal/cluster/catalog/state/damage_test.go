@@ -113,6 +113,7 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 	h.forgetThePast()
 	h.view(func(v *View) {
 		require.True(t, v.GivenUp(second), "a replica may replay the log")
+		require.True(t, v.isKeptForRefill(first.Bundles[0]))
 		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetUnstored())
 	})
 	h.passFloor()
