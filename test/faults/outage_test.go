@@ -195,6 +195,9 @@ func (tr *trial) starve(starved ...*harness.Member) (undo func()) {
 		awaitStreams("every process to leave the feeder", 0)
 	}
 	tr.BlockCalls(feeder.Name, harness.StoreName)
+	for _, m := range starved {
+		tr.BlockCalls(m.Name, harness.StoreName) // A replica turns to the store once its feeder has failed it often.
+	}
 	for _, gateway := range tr.Members(harness.Gateway) {
 		tr.BlockCalls(feeder.Name, gateway.Name)
 		for _, m := range starved {

@@ -169,9 +169,10 @@ func (tr *trial) servesFor(least time.Duration) {
 	<-done
 }
 
+// newWord returns a word that no file has yet. Random filler has no underscore.
 func (tr *trial) newWord() string {
 	tr.serial++
-	return fmt.Sprintf("word%dx", tr.serial)
+	return fmt.Sprintf("word_%dx", tr.serial)
 }
 
 // spread is a full push of n different files that hold a word.
