@@ -91,3 +91,11 @@ Of about 180 such estimates, from 8 ms of work each, 5 were under the limit of 1
 another process still on that feeder, so the wait can end before the starved one has left its gateway, which goes on feeding it. That fits the gaps among the late repositories. Now every process leaves the feeder first. No limit or load changed.
 
 `TestAMergeHoldsNoLongLineWhole` compared the bytes that two merges allocated, and those depended on what the pools still held. Each merge now begins with empty pools, on one thread and with no collection, and eight runs differ by under 200 bytes.
+
+## The late replica again, and a word in the filler
+
+`TestASoleReplicaIndexesLate` failed once more, with 47 late repositories, and those were mostly the later pushes. A replica reads a slice from the store once its feeder has failed it eight times, and the test left that way open. Usually eight tries take over the test's minute: six runs afterwards each had 168 late. That may have been the cause the first time, too.
+A starved process is now kept from the store as well. We inferred this from the code and the order of the late pushes, and didn't reproduce it.
+
+`TestNoSingleFaultDuringAPushMakesAShardMissing` found 25 files with `word2x`, where it had pushed 24. It also pushes 160,000 lines of random base32, which hold a given word of six such letters about once in 300 pushes, and a search ignores case. The test's words now have an underscore.
+The 25th file wasn't in the log, so this too is inferred. No limit, load or seed changed in either test.
