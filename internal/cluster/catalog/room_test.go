@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 const smallQuota = 8 << 20
@@ -97,4 +99,22 @@ func TestWhileEtcdIsFullAShardProcessFindsTheGatewaysThoughNoCatalogLeads(t *tes
 		_, err = follows.server.Load().Report(t.Context(), &wire.Reports{Feeder: "gateway"})
 		require.ErrorIs(t, err, errNotLeader)
 	})
+}
+
+func TestWhileEtcdIsFullTheStatusHasTheLastBackup(t *testing.T) {
+	knownbug.Expect(t, "while etcd is wholly full, a catalog that has restarted leaves the backup out of the status")
+	var lastBackup int64
+	run(t, 1, func(t *testing.T, c *cluster) {
+		before, err := c.Status(t.Context(), &wire.Empty{})
+		require.NoError(t, err)
+		require.NoError(t, archive.WriteReceipt(t.Context(), c.store, before.Cluster.Id, time.Now()))
+		c.logFull.Store(true)
+		require.NoError(t, c.members[0].stop())
+		c.members[0].start()
+		time.Sleep(2 * receiptsEvery)
+		status, err := c.Status(t.Context(), &wire.Empty{})
+		require.NoError(t, err)
+		lastBackup = status.LastBackup
+	})
+	require.NotZero(t, lastBackup)
 }
