@@ -277,9 +277,7 @@ func TestACopyWithTheWholeArchiveIsRefusedIfItLacksAPendingPush(t *testing.T) {
 		require.NoError(t, only.stop())
 		c.store = c.copyOfStore()
 		require.NoError(t, c.store.Delete(t.Context(), bundle))
-		only.start()
-		time.Sleep(3 * unfitElectionAfter)
-		require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
+		requireRefusesItsStore(t, only)
 	})
 }
 
@@ -305,9 +303,7 @@ func TestACopyThatFailsForAMomentDoesNotPassForAStoreThatLostItsMarker(t *testin
 			}
 		}))
 		c.store = copied
-		only.start()
-		time.Sleep(3 * unfitElectionAfter)
-		require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
+		requireRefusesItsStore(t, only)
 	})
 }
 
@@ -475,4 +471,12 @@ func TestANewLeaderTakesPushesAndKeepsTheLeadWhileItListsTheArchive(t *testing.T
 		time.Sleep(4 * archiveAilsAfter)
 		require.Equal(t, successor, c.begin(admin, 0).Leader)
 	})
+}
+
+// requireRefusesItsStore starts a catalog that has no rival, and gives it the time to stand and to judge its store.
+func requireRefusesItsStore(t *testing.T, only *member) {
+	t.Helper()
+	only.start()
+	time.Sleep(3 * unfitElectionAfter)
+	require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
 }

@@ -149,7 +149,8 @@ func (f *follower) compare(ctx context.Context) {
 	}
 	f.askedAt = time.Now()
 	byName, fresh := map[string]api.Repo{}, newSurvey()
-	if err := fresh.readList(ctx, f.Client, func(repo api.Repo) { byName[strings.ToLower(repo.Name)] = repo }); err != nil {
+	err := fresh.readList(ctx, f.Client, func(repo api.Repo) { byName[strings.ToLower(repo.Name)] = repo })
+	if err != nil {
 		return // It is asked again later.
 	}
 	fresh.split, fresh.followed = f.survey.split, f.survey.followed
