@@ -99,3 +99,12 @@ A starved process is now kept from the store as well. We inferred this from the 
 
 `TestNoSingleFaultDuringAPushMakesAShardMissing` found 25 files with `word2x`, where it had pushed 24. It also pushes 160,000 lines of random base32, which hold a given word of six such letters about once in 300 pushes, and a search ignores case. The test's words now have an underscore.
 The 25th file wasn't in the log, so this too is inferred. No limit, load or seed changed in either test.
+
+## The late replica, reproduced
+
+After that change `TestASoleReplicaIndexesLate` failed in two of four whole runs, with three shards missing where it wants them late. This time we reproduced it: eight clusters at once on a busy machine, each starved and its status polled. One stayed at 0 of 4 shards.
+
+- **The test was wrong.** It cut every process from the feeder, cut the feeder from all content, and only then moved the starved process there. The move took three tries, since the connection that had been cut was dead by then. After 3 s the leader takes a process for down and publishes pushes without it. The process could never get those, so its shards were rightly called missing. Before the last change it got them from the store after eight tries, which hid this and gave too few late repositories instead.
+- **Spur had a fault too**, which could have done the same later in the minute: [reports went back alone to a silent gateway](bug-reports-return-alone.md).
+
+`starve` now moves the processes while the feeder still has content, waits until two new pushes are found whole and the cluster is healthy, and then cuts the content off. No assertion, limit or seed changed, and the load has those two pushes more.

@@ -177,35 +177,29 @@ func TestASoleReplicaIndexesLate(t *testing.T) {
 // fleet's Feeder, which is kept from both sources of new content. All others can call only the gateways.
 func (tr *trial) starve(starved ...*harness.Member) (undo func()) {
 	feeder := tr.Members(harness.Feeder)[0]
-	// Ticks go on arriving over a connection that is blocked, until its gateway misses the reports.
-	awaitStreams := func(what string, want int) {
-		tr.Await(what, func(ctx context.Context) error {
-			streams, err := feeder.Metric(ctx, "spur_feeder_streams")
-			if err == nil && int(streams) != want {
-				err = fmt.Errorf("the feeder has %v streams", streams)
-			}
-			return err
-		})
-	}
-	if all := tr.Members(harness.Shard); len(starved) < len(all) {
-		// Another process's stream must not be taken for a starved one's.
-		for _, m := range all {
+	gateways := tr.Members(harness.Gateway)
+	for _, m := range tr.Members(harness.Shard) {
+		if !slices.Contains(starved, m) {
 			tr.BlockCalls(m.Name, feeder.Name)
+			continue
 		}
-		awaitStreams("every process to leave the feeder", 0)
-	}
-	tr.BlockCalls(feeder.Name, harness.StoreName)
-	for _, m := range starved {
-		tr.BlockCalls(m.Name, harness.StoreName) // A replica turns to the store once its feeder has failed it often.
-	}
-	for _, gateway := range tr.Members(harness.Gateway) {
-		tr.BlockCalls(feeder.Name, gateway.Name)
-		for _, m := range starved {
-			tr.AllowCalls(m.Name, feeder.Name)
+		for _, gateway := range gateways {
 			tr.BlockCalls(m.Name, gateway.Name)
 		}
 	}
-	awaitStreams("the starved processes to move", len(starved))
+	// A process may be taken for down while it moves, and pushes are then published without it.
+	// It must get those while there is still content, or it would be missing and not late.
+	tr.servesFor(0) // All have moved, since their reports on this push can go no other way.
+	tr.AwaitHealthy()
+	tr.servesFor(0)
+
+	tr.BlockCalls(feeder.Name, harness.StoreName)
+	for _, gateway := range gateways {
+		tr.BlockCalls(feeder.Name, gateway.Name)
+	}
+	for _, m := range starved {
+		tr.BlockCalls(m.Name, harness.StoreName) // A replica turns to the store once its feeder has failed it often.
+	}
 	return tr.Heal
 }
 

@@ -180,11 +180,6 @@ func (f *Fleet) BlockCalls(from, to string) {
 	f.network.update(func() { f.network.cuts[link{from: from, to: to, dialled: true}] = true })
 }
 
-// AllowCalls undoes BlockCalls.
-func (f *Fleet) AllowCalls(from, to string) {
-	f.network.update(func() { delete(f.network.cuts, link{from: from, to: to, dialled: true}) })
-}
-
 // Isolate cuts a member, or StoreName, off from all others in both directions.
 func (f *Fleet) Isolate(name string) {
 	f.Cut(name, "")

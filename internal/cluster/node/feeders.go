@@ -148,6 +148,8 @@ func (f *feeders) awaitBetter(ctx context.Context, address string) {
 		select {
 		case <-changed:
 		case <-time.After(jitter(3 * avoidFor)):
+			// All streams return at once, since only the log's would notice in time that the feeder is still silent.
+			f.changed.Fire()
 		case <-ctx.Done():
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,5 +29,26 @@ func TestAProcessSaysThatItHasStartedUntilTheLeaderHasHeardItOnce(t *testing.T) 
 			return &wire.Feeders{}, nil
 		})
 		require.Equal(t, [][]*wire.NodeReport{{started}, {started}, nil}, carried)
+	})
+}
+
+// Only the log's stream notices soon that a feeder is silent. Reports that went back to one alone
+// would be missed for so long that the process is taken for down.
+func TestStreamsReturnToTheirOwnFeederTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFeeders(func(string) wire.FeederClient { return nil })
+		f.settle([]string{"own", "other"})
+		f.fail("own")
+		left := make(chan time.Time)
+		for range 2 {
+			go f.stream(t.Context(), func(ctx context.Context, _ wire.FeederClient) error {
+				<-ctx.Done()
+				left <- time.Now()
+				return ctx.Err()
+			})
+		}
+		first, second := <-left, <-left
+		require.Equal(t, first, second)
+		require.Equal(t, "own", f.pick(0))
 	})
 }
