@@ -53,6 +53,7 @@ const (
 	tableRenewal    = 'R'
 	tableDamage     = 'D'
 	tableKept       = 'A'
+	tableNeed       = 'X'
 	tableNode       = 'N'
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'
