@@ -50,10 +50,12 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 			require.Equal(t, refused, only.refusals(stranger))
 			require.Equal(t, answered, only.refusals(admin))
 			require.Equal(t, []error{errUnwitnessed, nil, errUnwitnessed, errUnwitnessed}, only.refusals(pusher))
-			_, err := only.server.Load().Identify(t.Context(), &wire.IdentifyRequest{TokenHashes: [][]byte{pusher.TokenHash}})
+			// A token that the log lacks may be good, so it isn't called unknown. Nor does it fail the check of others.
+			newer := &wire.Credentials{TokenHash: []byte("newer")}
+			require.Equal(t, refused, only.refusals(newer))
+			found, err := only.server.Load().Identify(t.Context(), &wire.IdentifyRequest{TokenHashes: [][]byte{newer.TokenHash, pusher.TokenHash}})
 			require.NoError(t, err)
-			_, err = only.server.Load().Identify(t.Context(), &wire.IdentifyRequest{TokenHashes: [][]byte{[]byte("newer")}})
-			require.ErrorIs(t, err, errUnwitnessed)
+			require.True(t, found.Owners[1].Live)
 			require.NoError(t, c.pushInto(c.store, "o/a"))
 			test(c, only)
 		})

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -123,20 +122,9 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })
 }
 
-// Identify implements wire.CatalogServer.
+// Identify implements wire.CatalogServer. A log that was rolled back lacks good tokens, so only Begin may refuse one.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	var witnessed bool
-	return readAfter(s, func(r *replica) error {
-		witnessed = r.witnessed.Load()
-		return r.catchUp(ctx)
-	}, func(v *state.View) (*wire.IdentifyResponse, error) {
-		resp := v.Identify(req, time.Now())
-		// A log that was rolled back lacks good tokens.
-		if !witnessed && slices.ContainsFunc(resp.Owners, func(o *wire.TokenOwner) bool { return !o.Live }) {
-			return nil, errUnwitnessed
-		}
-		return resp, nil
-	})
+	return readCurrent(ctx, s, func(v *state.View) (*wire.IdentifyResponse, error) { return v.Identify(req, time.Now()), nil })
 }
 
 // GetCheckpoints implements wire.CatalogServer.
