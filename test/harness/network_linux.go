@@ -1,15 +1,9 @@
 package harness
 
 import (
-	"encoding/binary"
-	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,9 +24,9 @@ type network struct {
 	closed bool
 	open   map[io.Closer]bool
 
-	// listing guards owners and listed, and comes before mu.
+	// listing guards holders and listed, and comes before mu.
 	listing sync.Mutex
-	owners  map[string]string
+	holders map[string]string
 	listed  time.Time
 }
 
@@ -154,58 +148,4 @@ func (n *network) breaks(way func() link) bool {
 	defer n.mu.Unlock()
 	oneIn := max(n.flaky[l.from], n.flaky[l.to])
 	return oneIn > 0 && rand.IntN(oneIn) == 0
-}
-
-// owner returns the member that holds the far end of a connection that was accepted at some time.
-// Connections share the listings, since one for each would stall a fleet of dozens for seconds.
-func (n *network) owner(conn net.Conn, accepted time.Time) string {
-	const unknown = "?" // it has closed its end already
-	ends := inTable(conn.RemoteAddr()) + " " + inTable(conn.LocalAddr())
-	// The kernel's table isn't read atomically, and can skip a line while other sockets come and go.
-	for after, tries := accepted, 3; tries > 0; tries-- {
-		var owners map[string]string
-		owners, after = n.listingAfter(after)
-		if member, ok := owners[ends]; ok {
-			return member
-		}
-	}
-	return unknown
-}
-
-// listingAfter returns the owners of sockets by their two ends, from a listing that began after some time, and when it began.
-func (n *network) listingAfter(after time.Time) (map[string]string, time.Time) {
-	n.listing.Lock()
-	defer n.listing.Unlock()
-	if n.listed.After(after) {
-		return n.owners, n.listed
-	}
-	n.listed, n.owners = time.Now(), map[string]string{}
-	n.mu.Lock()
-	pids := maps.Clone(n.pids)
-	n.mu.Unlock()
-	holders := map[string]string{}
-	for member, pid := range pids {
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, descriptor := range descriptors {
-			if target, err := os.Readlink(descriptor); err == nil {
-				holders[target] = member
-			}
-		}
-	}
-	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
-	table, _ := os.ReadFile("/proc/net/tcp")
-	for line := range strings.Lines(string(table)) {
-		if columns := strings.Fields(line); len(columns) > inodeColumn {
-			if member, ok := holders["socket:["+columns[inodeColumn]+"]"]; ok {
-				n.owners[columns[localColumn]+" "+columns[remoteColumn]] = member
-			}
-		}
-	}
-	return n.owners, n.listed
-}
-
-// inTable returns an address as /proc/net/tcp has it.
-func inTable(addr net.Addr) string {
-	tcp := addr.(*net.TCPAddr)
-	return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
 }
