@@ -38,11 +38,18 @@ func ClientOf(ctx context.Context) *Client {
 	return c
 }
 
-// DropIfAwaited drops a client that has kept its request waiting for so long, and reports whether it is dropped. The request must not have ended.
+// Drop makes the request's reads and writes fail. The request must not have ended.
+func (c *Client) Drop() {
+	if !c.dropped.Swap(true) {
+		c.drop()
+	}
+}
+
+// DropIfAwaited drops a client that has kept its request waiting for so long, and reports whether it is dropped.
 func (c *Client) DropIfAwaited(atLeast time.Duration) bool {
 	since := c.awaitedSince.Load()
-	if since != nil && time.Since(*since) >= atLeast && !c.dropped.Swap(true) {
-		c.drop()
+	if since != nil && time.Since(*since) >= atLeast {
+		c.Drop()
 	}
 	return c.dropped.Load()
 }
@@ -113,8 +120,7 @@ func (q *Queue) dropStalls(now time.Time) {
 				if i < 0 {
 					break
 				}
-				stalls[i].client.dropped.Store(true)
-				stalls[i].client.drop()
+				stalls[i].client.Drop()
 				freed += stalls[i].memory
 				stalls = slices.Delete(stalls, i, i+1)
 			}

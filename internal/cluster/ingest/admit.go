@@ -163,7 +163,6 @@ func (p *push) admitLarge(ctx context.Context, lines *lineReader) error {
 	}
 	defer lines.releaseFirst()
 	p.out.budget = p.in.largeUploads
-	p.memory.sender, p.memory.client = lines.from.sender, admit.ClientOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.

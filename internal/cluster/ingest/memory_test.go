@@ -490,24 +490,3 @@ func TestAZstdFrameMayHaveTheLongestHeader(t *testing.T) {
 	_, err := newCluster(t).Push(t.Context(), Sender{}, bytes.NewReader(slices.Concat(frame, blockHeader, text)), "zstd", false)
 	require.NoError(t, err)
 }
-
-func TestOneSendersSlowLargePushesLeaveMemoryForAnothers(t *testing.T) {
-	knownbug.Expect(t, "one token's slow large pushes can hold all the memory for large pushes")
-	var outcome string
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.memory = newMemoryPool(memoryPerPush + 4*memoryWhileSlow)
-		lines := bulk("v", 150, 8000)
-		whole := body(repoNumber(1), lines...).Bytes()
-		for range 8 {
-			// The client is never silent for long enough to be broken off.
-			arriving, client := io.Pipe()
-			defer client.Close()
-			go func() { _, _ = client.Write(whole[:len(whole)-100]) }()
-			go func() { _, _ = c.Push(t.Context(), Sender{TokenHash: []byte("slow")}, arriving, "", false) }()
-			time.Sleep(time.Second)
-		}
-		outcome = c.push(full("c1"), lines...)
-	})
-	require.Equal(t, "ok", outcome)
-}

@@ -95,6 +95,7 @@ func (p *push) base() string {
 func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushRequest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	p.memory = claim{sender: lines.from.sender, client: admit.ClientOf(ctx), cancel: cancel}
 	go p.pin(ctx)
 	if err := p.pace(ctx, lines.from.arrived); err != nil {
 		return nil, err
