@@ -7,7 +7,7 @@ A body that is piped through zstd declares a window of megabytes, however small 
 
 **Fix.** The delay counts from the push's arrival. A push that turns out to be large moves its window to the share of large pushes, as it does its first chunk.
 
-**What can't hold.** Nothing tells a large push from a small one until its first MiB has come. So 42 slow uploads with one token hold up that token's other pushes of over 64 KiB. **That is still open**, and `TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun` is marked as a known bug. `Content-Length` would tell for some, but Spur's own client streams. Keeping every first MiB on disk would end it, at a cost to each push.
+**What it left.** Nothing tells a large push from a small one until its first MiB has come. So 42 slow uploads with one token held up that token's other pushes of over 64 KiB, until [those read ahead](bug-slow-first-chunks-held-up-small-pushes.md).
 And a gateway has no memory to keep a thousand large pushes waiting: past the share, one gets its 429 at once, and not after 30 s.
 
 **Test.** `TestPushesThatWaitForEachOthersWindowsAreDelayedOnlyOnce` and `TestASmallPushDoesNotWaitForALargeOnesWindow`.

@@ -35,7 +35,9 @@ type account struct {
 	tickets int
 	left    time.Time
 	held    holdings
-	waiting [kindCount][]*waiter
+	// arrivedMemory is the part of held that is for bodies that have come.
+	arrivedMemory int64
+	waiting       [kindCount][]*waiter
 	// open counts its steps that wait or are in flight, and openTime sums their seconds.
 	open     int
 	openTime fading

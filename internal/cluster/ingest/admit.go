@@ -102,23 +102,26 @@ func (a account) move(ticket *admit.Ticket, to *admit.Queue, bytes int64) (*admi
 	return a.reserveAtOnce(to, bytes, "large pushes")
 }
 
-// reserve waits for so many bytes of a budget that other things of this kind are using.
-func (a account) reserve(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error) {
-	ctx, cancel := context.WithTimeout(a.ctx, limits.PushQueueTime)
+// enter waits, for so long at most, for a part of a budget that other things of this kind are using.
+func (a account) enter(budget *admit.Queue, need admit.Need, patience time.Duration, kind string) (*admit.Ticket, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
-	ticket, err := budget.Enter(ctx, a.sender, admit.Need{Memory: bytes})
+	ticket, err := budget.Enter(ctx, a.sender, need)
 	if err != nil {
 		return nil, busy("this gateway is busy with other %s", kind)
 	}
 	return ticket, nil
 }
 
+// reserve waits as long as a push may.
+func (a account) reserve(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error) {
+	return a.enter(budget, admit.Need{Memory: bytes}, limits.PushQueueTime, kind)
+}
+
 // reserveAtOnce waits only as long as it takes to drop another sender's stalled push.
 func (a account) reserveAtOnce(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error) {
 	const patience = 50 * time.Millisecond
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	return account{ctx: ctx, sender: a.sender}.reserve(budget, bytes, kind)
+	return a.enter(budget, admit.Need{Memory: bytes}, patience, kind)
 }
 
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than

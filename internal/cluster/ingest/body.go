@@ -19,7 +19,7 @@ const (
 	// chunkLines keeps a chunk of short lines from taking much more memory, once parsed, than one of long lines.
 	chunkLines = 4096
 	// longLine is the length past which a line waits on disk until all of it has come.
-	longLine = 1 << 20
+	longLine = chunkBytes
 	// headerBytes is several times the longest valid header.
 	headerBytes = 16 << 10
 	// spareBlankLines, beyond one for each file, are skipped. More would let a compressed body run on forever.
@@ -55,6 +55,7 @@ type lineReader struct {
 	firstMemory      int64
 	pastFirst, aside bool
 
+	body    *aheadBody
 	window  *window
 	in      *bufio.Reader
 	recycle func()
@@ -76,13 +77,14 @@ type chunk struct {
 // span is where a line lies in its chunk.
 type span struct{ number, start, end int }
 
-func (in *Ingester) openBody(from account, body io.Reader, encoding string) (*lineReader, error) {
-	window := &window{budget: in.windows, from: from}
+func (in *Ingester) openBody(from account, sent io.Reader, encoding string) (*lineReader, error) {
+	body := &aheadBody{Reader: sent, from: from, disk: &in.ahead}
+	window := &window{budget: in.windows, from: from, waitFor: body.reserve}
 	plain, release, err := in.decompress(window, body, encoding)
 	if err != nil {
 		return nil, err
 	}
-	r := &lineReader{budgets: in, from: from, window: window, in: readers.Get().(*bufio.Reader), recycle: release}
+	r := &lineReader{budgets: in, from: from, body: body, window: window, in: readers.Get().(*bufio.Reader), recycle: release}
 	r.in.Reset(plain)
 	return r, nil
 }
@@ -91,6 +93,7 @@ func (in *Ingester) openBody(from account, body io.Reader, encoding string) (*li
 func (r *lineReader) close() {
 	if r.in != nil {
 		r.recycle()
+		r.body.close()
 		r.in.Reset(nil)
 		readers.Put(r.in)
 		r.in = nil
@@ -203,17 +206,20 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 		return c.long.write(part)
 	}
 	if !r.pastFirst && r.first == nil && c.text.Len()+len(part) > freeChunk {
-		if r.first, err = r.from.reserve(r.budgets.firstChunks, firstChunkMemory, "pushes"); err != nil {
-			return err
+		if r.first, err = r.body.reserve(r.budgets.firstChunks, firstChunkMemory, "pushes"); err != nil {
+			return unreadable(err)
 		}
 		r.firstMemory = firstChunkMemory
 	}
 	c.text.Write(part)
-	if c.text.Len()-start <= longLine {
+	if c.text.Len() <= chunkBytes {
 		return nil
 	}
 	if err := r.standAside(); err != nil {
 		return err
+	}
+	if c.text.Len()-start <= longLine {
+		return nil
 	}
 	if c.long, err = r.budgets.newSpooledLine(r.from, r.line); err != nil {
 		return err

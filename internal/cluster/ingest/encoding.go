@@ -48,19 +48,21 @@ func (in *Ingester) decompress(window *window, body io.Reader, encoding string) 
 type window struct {
 	budget *admit.Queue
 	from   account
-	ticket *admit.Ticket
-	bytes  int64
+	// waitFor is the body's way to reserve, until the push is known to be large.
+	waitFor func(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error)
+	ticket  *admit.Ticket
+	bytes   int64
 }
 
 func (w *window) reserve(bytes int64) (err error) {
 	w.bytes = bytes
-	w.ticket, err = w.from.reserve(w.budget, bytes, "compressed pushes")
+	w.ticket, err = w.waitFor(w.budget, bytes, "compressed pushes")
 	return err
 }
 
 // moveTo charges it to another budget from now on.
 func (w *window) moveTo(budget *admit.Queue) (err error) {
-	w.budget = budget
+	w.budget, w.waitFor = budget, w.from.reserve
 	if w.ticket != nil {
 		w.ticket, err = w.from.move(w.ticket, budget, w.bytes)
 	}

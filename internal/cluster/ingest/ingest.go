@@ -71,6 +71,7 @@ type Ingester struct {
 	windows, firstChunks, largeBodies, spool *admit.Queue
 	// overdraft is held by the one long line that may exceed spoolBudget.
 	overdraft *semaphore.Weighted
+	ahead     aheadFile
 	memory    *memoryPool
 	// working is for parsing and compressing. Decompressing is apart, or a large push would wait behind all that for each piece of its body.
 	working       *restingCores

@@ -25,7 +25,6 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func allocatedBy(work func()) int {
@@ -142,7 +141,7 @@ func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
 	}
 	c := newCluster(t)
 	open := func(packed []byte) (io.Reader, func()) {
-		plain, release, err := c.decompress(&window{budget: c.windows, from: accountOf(t.Context(), Sender{})}, bytes.NewReader(packed), "zstd")
+		plain, release, err := c.decompress(&window{budget: c.windows, waitFor: accountOf(t.Context(), Sender{}).reserve}, bytes.NewReader(packed), "zstd")
 		require.NoError(t, err)
 		return plain, release
 	}
@@ -257,10 +256,10 @@ func TestSmallPushesShareABudgetOfWhichASenderHasHalf(t *testing.T) {
 		c.firstChunks = admit.NewRoom(4 * firstChunkMemory)
 		lines := bulk("v", 20, 8000)
 		var finishes []func() string
-		for i := range 2 {
+		for i := range 3 {
 			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 15))
 		}
-		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
+		require.EqualValues(t, 2*firstChunkMemory, c.firstChunks.State().Memory)
 		c.must(full("c1"), inline("tiny", "1"))
 		_, err := c.Push(t.Context(), Sender{TokenHash: []byte("another")}, body(full("c2"), lines...), "", false)
 		require.NoError(t, err)
@@ -405,17 +404,6 @@ func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
 		require.Less(t, time.Since(began), 3*c.putTime, "a usual push doesn't wait in that line")
 		pushes.Wait()
 		require.Zero(t, c.smallWork.State().Memory)
-	})
-}
-
-func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
-	knownbug.Expect(t, "a token's small pushes wait for its slow large ones that have yet to send their first MiB")
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.firstChunks = admit.NewRoom(2 * firstChunkMemory)
-		finish := c.stalled(body(repoNumber(1), bulk("v", 300, 8000)...), 15)
-		defer finish()
-		c.must(full("c1"), bulk("v", 20, 8000)...)
 	})
 }
 

@@ -30,16 +30,24 @@ const (
 )
 
 func (in *Ingester) newSpooledLine(from account, number int) (*spooledLine, error) {
-	file, err := os.CreateTemp("", "spur-push-")
+	file, err := createSpoolFile()
 	if err != nil {
 		return nil, errSpool(err)
 	}
-	// Without a name, it goes when it is closed, even by a crash.
+	return &spooledLine{file: file, number: number, budgets: in, from: from}, nil
+}
+
+// createSpoolFile returns a file without a name, which goes when it is closed, even by a crash.
+func createSpoolFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "spur-push-")
+	if err != nil {
+		return nil, err
+	}
 	if err := os.Remove(file.Name()); err != nil {
 		file.Close()
-		return nil, errSpool(err)
+		return nil, err
 	}
-	return &spooledLine{file: file, number: number, budgets: in, from: from}, nil
+	return file, nil
 }
 
 func (l *spooledLine) write(part []byte) error {
