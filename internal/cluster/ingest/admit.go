@@ -165,7 +165,7 @@ func (p *push) admitLarge(ctx context.Context, lines *lineReader) error {
 		return err
 	}
 	defer lines.releaseFirst()
-	p.out.budget = p.in.largeUploads
+	p.out.large = true
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.

@@ -96,7 +96,7 @@ func New(cfg Config) *Ingester {
 		smallUploads:  semaphore.NewWeighted(uploadBudget),
 		largeUploads:  semaphore.NewWeighted(uploadBudget),
 	}
-	in.groups.store = in.store
+	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)
 	in.cfg.Catalog = provingCatalog{cfg.Catalog, in.prover}
 	return in

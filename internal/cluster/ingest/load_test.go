@@ -107,7 +107,7 @@ func TestSharedObjectTakesTheOldestEpoch(t *testing.T) {
 		require.NoError(t, out.add(file{}))
 		parts = append(parts, out.seal())
 	}
-	require.NoError(t, c.store(t.Context(), parts))
+	require.NoError(t, c.store(t.Context(), parts, false))
 	_, _, begun, _ := objstore.ParseName(parts[0].bundleRef.Object)
 	require.EqualValues(t, 4, begun)
 }

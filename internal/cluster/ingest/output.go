@@ -8,7 +8,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
@@ -65,9 +64,9 @@ type output struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	uploads errgroup.Group
-	// budget is that of small pushes' uploads, until the push proves large.
-	budget *semaphore.Weighted
-	begun  time.Time
+	// large is set once the push proves large. Its uploads and its work on the cores then wait apart from small pushes'.
+	large bool
+	begun time.Time
 
 	open    *part
 	opened  time.Time
@@ -78,7 +77,7 @@ type output struct {
 }
 
 func (in *Ingester) newOutput(ctx context.Context, before *wire.GetRepoResponse) *output {
-	o := &output{in: in, budget: in.smallUploads, begun: time.Now(), opened: time.Now(), open: &part{before: before}}
+	o := &output{in: in, begun: time.Now(), opened: time.Now(), open: &part{before: before}}
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	o.uploads.SetLimit(uploadsPerPush)
 	return o
@@ -156,13 +155,17 @@ func (o *output) upload() error {
 	if o.bytes > limits.PushBytes {
 		return api.Errorf(api.CodeTooLarge, splitHint, "a push may bring at most %d GiB of new content", limits.PushBytes>>30)
 	}
+	budget := o.in.smallUploads
+	if o.large {
+		budget = o.in.largeUploads
+	}
 	weight := int64(min(sealed.memory(), uploadBudget))
-	if o.budget.Acquire(o.ctx, weight) != nil {
+	if budget.Acquire(o.ctx, weight) != nil {
 		return context.Cause(o.ctx)
 	}
 	o.uploads.Go(func() error {
-		defer o.budget.Release(weight)
-		err := o.in.store(o.ctx, []*part{sealed})
+		defer budget.Release(weight)
+		err := o.in.store(o.ctx, []*part{sealed}, o.large)
 		if err != nil {
 			o.cancel(err)
 		}
@@ -208,7 +211,7 @@ func (o *output) finish(accept *wire.Accept) (err error) {
 }
 
 // store writes the parts' bundles as one object and their runs as another, side by side.
-func (in *Ingester) store(ctx context.Context, parts []*part) error {
+func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) error {
 	defer observe(inWrite, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout(parts))
 	defer cancel()
@@ -226,7 +229,7 @@ func (in *Ingester) store(ctx context.Context, parts []*part) error {
 	}
 	writes, writing := errgroup.WithContext(ctx)
 	if len(bundles) > 0 {
-		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, bundles) })
+		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, bundles, isLarge) })
 	}
 	if len(runs) > 0 {
 		writes.Go(func() error { return in.storeRuns(writing, cluster, begun, runs) })
@@ -246,7 +249,7 @@ func storeTimeout(parts []*part) time.Duration {
 	return timeout
 }
 
-func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint64, parts []*part) error {
+func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint64, parts []*part, isLarge bool) error {
 	shared := parts[0].bundle
 	for tag, part := range parts {
 		if tag > 0 {
@@ -256,7 +259,7 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 	}
 	var data []byte
 	var ref *wire.BundleRef
-	in.working.useFor(len(parts) == 1 && shared.Size() > shareBytes, func() { data, ref = shared.Encode() })
+	in.working.useFor(isLarge, func() { data, ref = shared.Encode() })
 	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
 	if err != nil {
 		return err

@@ -283,7 +283,7 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	go func() {
 		defer close(work.done)
 		defer c.release()
-		p.in.working.useFor(c.pooled || c.long != nil, func() { work.files, work.err = c.parse() })
+		p.in.working.useFor(p.out.large, func() { work.files, work.err = c.parse() })
 		if work.err == nil {
 			work.err = p.old.markUnchanged(ctx, work.files)
 		}
