@@ -127,7 +127,9 @@ func TestAPushThatNeedsMoreGetsItsShareToo(t *testing.T) {
 func TestANewPushOfTheSenderThatHoldsLeastGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newSharedPool(t)
-		require.True(t, pool.begin("importer", 50) && pool.begin("importer", 50))
+		for range 2 {
+			require.True(t, pool.begin("importer", 50))
+		}
 		importerGoesOn := ask(t, pool.memoryPool, pool.newClaim("importer"), 50)
 		hookBegins := ask(t, pool.memoryPool, pool.newClaim("hook"), 50)
 		pool.holdOnly(pool.claims[0], 0)
