@@ -103,6 +103,9 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err := e.drainAll(ctx); err != nil {
 		return nil, err
 	}
+	if err := e.checkStillKept(ctx, begin); err != nil {
+		return nil, err
+	}
 	return e.close(ctx)
 }
 
