@@ -3,6 +3,7 @@
 package cost
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -126,6 +127,17 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	awaitIndexed(t, c.Admin)
 	requireSameAnswers()
 	harness.RequireLittleWork(t, c.Admin, 5*time.Millisecond)
+	// Work that isn't counted could pass for a stall above. But it would slow every answer, and a stall only some.
+	for query, expected := range before {
+		harness.Eventually(t, "a quick answer to "+query, func(context.Context) error {
+			began := time.Now()
+			require.Equal(t, expected, ask(query, &expected), query)
+			if took := time.Since(began); took > 20*time.Millisecond {
+				return fmt.Errorf("it took %v", took)
+			}
+			return nil
+		})
+	}
 }
 
 func TestASlowGatewayRefusesNothing(t *testing.T) {
