@@ -108,3 +108,19 @@ After that change `TestASoleReplicaIndexesLate` failed in two of four whole runs
 - **Spur had a fault too**, which could have done the same later in the minute: [reports went back alone to a silent gateway](bug-reports-return-alone.md).
 
 `starve` now moves the processes while the feeder still has content, waits until two new pushes are found whole and the cluster is healthy, and then cuts the content off. No assertion, limit or seed changed, and the load has those two pushes more.
+
+## Under a load of 100 to 450
+
+The tests that were new in the last changes had run only a few times each. We ran them again and again beside other work, the quick ones hundreds of times.
+
+| What failed | Cause | Fix |
+|---|---|---|
+| `TestACloneThatTakesAFoldersPathDuringAPassGetsNoReaders`, 30 times of 300 | The model server replaced the folder while the client was still reading it. The client gave the push up, and the test removed its folders under the server | The server takes the whole push first, for every test that interferes with one. Then 0 of 300, and 10 of 10 without the fix that it tests |
+| No test that we could show, but whole fleets fell silent for 1 to 4 s at their first cut | To learn who had dialled, the harness read `/proc/net/tcp`, which lists every socket of the machine (15,000 when we looked). Each connection waited for that, and the leader takes a process for down after 3 s | It asks the kernel for the one socket |
+
+### Can a request of 1 ms be judged at its first answer?
+
+Three tests go through `harness.Unstalled`, which asks again after an answer that is late, differs, and says that it was cut short.
+With shard processes frozen for 350 ms now and then, on a busy machine, it asked again 15 times in three runs of `TestPrivateRepositoriesChangeNoAnswer`, and all three passed. Such a first answer is right, since shards stop after 200 ms. So asking again stays.
+
+What it could hide is private code that makes searches slow by work that isn't counted. That would slow every answer, and a stall only some. So `TestPrivateCodeChangesNoAnswerOrStats` now also requires, for each query, one answer within 20 ms. They take 3 to 7 ms on a busy machine. Before there was any asking again, the test let 200 ms pass.
