@@ -2460,7 +2460,8 @@ type GetCheckpointsResponse struct {
 	// As in Meta. A request from before it may not know to withhold a repository.
 	LastLoss uint64 `protobuf:"varint,22,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// As in Update, for the entry at head.
-	HeadHash uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	HeadHash   uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	HeadWriter uint64 `protobuf:"fixed64,142,opt,name=head_writer,json=headWriter,proto3" json:"head_writer,omitempty"`
 	// If with_hashes: those of the entries from the snapshot horizon to head, oldest first.
 	Hashes []uint64 `protobuf:"fixed64,90,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// The last epoch that the request's writer has in this log, or zero.
@@ -2549,6 +2550,13 @@ func (x *GetCheckpointsResponse) GetLastLoss() uint64 {
 func (x *GetCheckpointsResponse) GetHeadHash() uint64 {
 	if x != nil {
 		return x.HeadHash
+	}
+	return 0
+}
+
+func (x *GetCheckpointsResponse) GetHeadWriter() uint64 {
+	if x != nil {
+		return x.HeadWriter
 	}
 	return 0
 }
@@ -4159,7 +4167,7 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x96\x03\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xb8\x03\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4167,7 +4175,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\arenewal\x18\x14 \x01(\v2\r.spur.RenewalR\arenewal\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\x04R\agivenUp\x12\x1b\n" +
 	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
-	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x16\n" +
+	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12 \n" +
+	"\vhead_writer\x18\x8e\x01 \x01(\x06R\n" +
+	"headWriter\x12\x16\n" +
 	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x1e\n" +
 	"\n" +
 	"writer_end\x18\x8d\x01 \x01(\x04R\twriterEnd\x12\x18\n" +

@@ -2331,6 +2331,14 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadWriter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeadWriter))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.WriterEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterEnd))
 		i--
@@ -4682,6 +4690,9 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 	}
 	if m.WriterEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriterEnd))
+	}
+	if m.HeadWriter != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11047,6 +11058,16 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 142:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadWriter", wireType)
+			}
+			m.HeadWriter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadWriter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

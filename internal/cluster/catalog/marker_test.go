@@ -149,6 +149,9 @@ func TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		old := c.begin(admin, 0)
+		head, err := c.members[0].server.Load().GetCheckpoints(t.Context(), &wire.GetCheckpointsRequest{})
+		require.NoError(t, err)
+		require.Equal(t, archive.WriterOf(old.Leader), head.HeadWriter, "a process that fetches its table learns the writer so")
 		require.NoError(t, c.restart())
 		time.Sleep(10 * snapshotAge)
 		report := func(leader string) error {

@@ -28,8 +28,10 @@ type feed struct {
 	*Node
 	// history is the one that the table was proved to be of. The feed ends with it.
 	history uint64
-	table   *access.Table
-	cache   *access.Cache
+	// provedAt names the entry that was the log's head then.
+	provedAt *wire.Update
+	table    *access.Table
+	cache    *access.Cache
 	// advanced fires when the table has.
 	advanced wait.Signal
 

@@ -45,6 +45,7 @@ func (n *Node) prove(ctx context.Context, cache *access.Cache) (*feed, error) {
 		return nil, errUnfitTable
 	}
 	f := newFeed(n, cache, log.History)
+	f.provedAt = &wire.Update{History: log.History, Epoch: log.Head, Hash: log.HeadHash, Writer: log.HeadWriter}
 	if epoch == log.Head {
 		f.table.LearnHashes(log.Hashes)
 		return f, nil

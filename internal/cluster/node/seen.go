@@ -60,8 +60,8 @@ func (f *feed) keepSeen(ctx context.Context) {
 	}
 	note := f.loadSeen()
 	// A table that was fetched whole, or saved by an earlier release, came with no update to note.
-	if epoch, hash := f.table.Position(); note.Epoch == 0 && epoch > 0 {
-		note = seen{History: f.history, Epoch: epoch, Hash: hash}
+	if f.provedAt.GetEpoch() > 0 {
+		note = note.movedTo(f.provedAt)
 		save(note)
 	}
 	var noted *wire.Update

@@ -32,13 +32,21 @@ func TestWhatAProcessHasSeenIsOnItsDiskAtOnce(t *testing.T) {
 }
 
 func TestAProcessNotesATableThatItFetchedBeforeAnyUpdateComes(t *testing.T) {
-	dir, fetched := t.TempDir(), access.NewTable()
-	fetched.Apply(&wire.Update{Epoch: 1, Hash: 5})
-	f := newFeed(&Node{Config: Config{Dir: dir}}, access.NewCache(filepath.Join(dir, tableFile), fetched), 7)
-	stopped, stop := context.WithCancel(t.Context())
-	stop()
-	f.keepSeen(stopped)
-	require.Equal(t, seen{History: 7, Epoch: 1, Hash: 5}, f.loadSeen())
+	for name, notes := range map[string]struct{ before, after seen }{
+		"with no note":       {seen{}, seen{History: 7, Epoch: 20, Hash: 5, Writer: 9}},
+		"with an older one":  {seen{History: 7, Epoch: 10, Hash: 4, Writer: 8}, seen{History: 7, Epoch: 20, Hash: 5, Writer: 9}},
+		"of another history": {seen{History: 6, Epoch: 30, Hash: 4, Writer: 8}, seen{History: 7, Epoch: 20, Hash: 5, Writer: 9, Left: []uint64{6}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()), 7)
+			f.provedAt = &wire.Update{History: 7, Epoch: 20, Hash: 5, Writer: 9}
+			require.NoError(t, f.saveSeen(notes.before))
+			stopped, stop := context.WithCancel(t.Context())
+			stop()
+			f.keepSeen(stopped)
+			require.Equal(t, notes.after, f.loadSeen())
+		})
+	}
 }
 
 func TestTheHistoriesThatAProcessHasLeftFitOneSector(t *testing.T) {

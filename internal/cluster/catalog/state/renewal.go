@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -39,6 +40,9 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
 		AnyDamaged: !v.damage.current.IsEmpty(),
+	}
+	if v.meta.Format >= 4 {
+		resp.HeadWriter = archive.WriterOf(v.meta.Leader)
 	}
 	if req.Writer != 0 {
 		resp.WriterEnd = v.writerEnd(req.Writer)
