@@ -2381,8 +2381,9 @@ type GetCheckpointsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Pushes that the replica can't read.
-	Unreadable []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	WithHashes bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
+	Unreadable  []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	WithHashes  bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
+	WithDamaged bool        `protobuf:"varint,25,opt,name=with_damaged,json=withDamaged,proto3" json:"with_damaged,omitempty"`
 	// As in Update.
 	Writer        uint64 `protobuf:"fixed64,141,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2440,6 +2441,13 @@ func (x *GetCheckpointsRequest) GetWithHashes() bool {
 	return false
 }
 
+func (x *GetCheckpointsRequest) GetWithDamaged() bool {
+	if x != nil {
+		return x.WithDamaged
+	}
+	return false
+}
+
 func (x *GetCheckpointsRequest) GetWriter() uint64 {
 	if x != nil {
 		return x.Writer
@@ -2470,7 +2478,9 @@ type GetCheckpointsResponse struct {
 	History     uint64       `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// Some repository is damaged, so a refill may need any content that is left on a disk.
-	AnyDamaged    bool `protobuf:"varint,24,opt,name=any_damaged,json=anyDamaged,proto3" json:"any_damaged,omitempty"`
+	AnyDamaged bool `protobuf:"varint,24,opt,name=any_damaged,json=anyDamaged,proto3" json:"any_damaged,omitempty"`
+	// If with_damaged: a bitmap of those repositories.
+	Damaged       []byte `protobuf:"bytes,25,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2594,6 +2604,13 @@ func (x *GetCheckpointsResponse) GetAnyDamaged() bool {
 		return x.AnyDamaged
 	}
 	return false
+}
+
+func (x *GetCheckpointsResponse) GetDamaged() []byte {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
 }
 
 type ObjectName struct {
@@ -4159,15 +4176,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12#\n" +
 	"\rin_background\x18\x02 \x01(\bR\finBackground\"\x1e\n" +
 	"\bScrubber\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x97\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x01\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\n" +
 	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
-	"withHashes\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xb8\x03\n" +
+	"withHashes\x12!\n" +
+	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xd2\x03\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4184,7 +4202,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1f\n" +
 	"\vany_damaged\x18\x18 \x01(\bR\n" +
-	"anyDamaged\" \n" +
+	"anyDamaged\x12\x18\n" +
+	"\adamaged\x18\x19 \x01(\fR\adamaged\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +

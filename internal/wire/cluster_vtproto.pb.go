@@ -2281,6 +2281,18 @@ func (m *GetCheckpointsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.WithDamaged {
+		i--
+		if m.WithDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Unreadable) > 0 {
 		for iNdEx := len(m.Unreadable) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unreadable[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2376,6 +2388,15 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb1
+	}
+	if len(m.Damaged) > 0 {
+		i -= len(m.Damaged)
+		copy(dAtA[i:], m.Damaged)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damaged)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.AnyDamaged {
 		i--
@@ -4630,6 +4651,9 @@ func (m *GetCheckpointsRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WithDamaged {
+		n += 3
+	}
 	if m.WithHashes {
 		n += 3
 	}
@@ -4677,6 +4701,10 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 	}
 	if m.AnyDamaged {
 		n += 3
+	}
+	l = len(m.Damaged)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.History != 0 {
 		n += 10
@@ -10627,6 +10655,26 @@ func (m *GetCheckpointsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithDamaged = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithHashes", wireType)
@@ -10941,6 +10989,40 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AnyDamaged = bool(v != 0)
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damaged = append(m.Damaged[:0], dAtA[iNdEx:postIndex]...)
+			if m.Damaged == nil {
+				m.Damaged = []byte{}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -39,10 +39,14 @@ func start(t *testing.T, catalogs, replicas int, flags ...string) *cluster {
 
 // launch is start for a test that is parallel already.
 func launch(t *testing.T, catalogs, replicas int, flags ...string) *cluster {
+	return launchOn(t, catalogs, replicas, replicas, flags...)
+}
+
+func launchOn(t *testing.T, catalogs, processes, replicas int, flags ...string) *cluster {
 	c := &cluster{t: t, store: filepath.Join(t.TempDir(), "store"), flags: map[string][]string{}}
 	c.setFlags(flags...)
 	c.Fleet = harness.NewFleet(t, harness.Shape{
-		Members: map[string]int{harness.Etcd: 1, harness.Catalog: catalogs, harness.Gateway: 1, harness.Shard: replicas},
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: catalogs, harness.Gateway: 1, harness.Shard: processes},
 		Shards:  shards, Replicas: replicas, Flags: c.flags, StoreFlags: []string{"--store", c.store},
 	})
 	c.admin = c.Members(harness.Gateway)[0].Admin

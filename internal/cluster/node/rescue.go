@@ -19,11 +19,14 @@ func (h *host) rescue(replacement string) error {
 }
 
 // discard removes a folder that no checkpoint replaces, since the replica will replay the whole log.
-func (h *host) discard() error {
-	if err := shard.RescueAll(h.dir, aside.Rescued(h.dir)); err != nil {
+func (h *host) discard() error { return discard(h.dir, h.dir) }
+
+// discard removes a folder of the shard whose place is home, and rescues all its content.
+func discard(dir, home string) error {
+	if err := shard.RescueAll(dir, aside.Rescued(home)); err != nil {
 		return err
 	}
-	return os.RemoveAll(h.dir)
+	return os.RemoveAll(dir)
 }
 
 func (h *host) noteRescued(blobs int, err error) error {

@@ -52,11 +52,10 @@ func (r *replica) stageNamed(push *wire.Push) error {
 	if err != nil {
 		return err
 	}
-	list, err := r.feed.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: push.Repo - 1, Limit: 1})
-	if err != nil || len(list.Repos) == 0 || list.Repos[0].Id != push.Repo {
-		return err // Or it has been deleted.
+	repo, err := r.feed.repoByID(ctx, push.Repo)
+	if repo == nil {
+		return err
 	}
-	repo := list.Repos[0]
 	var ops []*wire.Op
 	for file, unread := range tree.NewStore(r.feed.Store, treeCache).Open(repo.Acknowledged.GetTree()).Scan(ctx) {
 		if unread != nil {

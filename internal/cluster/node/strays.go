@@ -36,7 +36,7 @@ func (f *feed) dropStrays(ctx context.Context, cluster string, hosted map[uint32
 	}
 }
 
-// dropStray sets a folder aside instead if it may have something that the cluster lacks.
+// dropStray keeps what a folder may have and the cluster lack.
 func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32) error {
 	contents, _ := shard.Inspect(dir) // It is nil if the manifest is lost.
 	if isLeftover := dir != f.shardDir(number); isLeftover && contents == nil {
@@ -49,8 +49,11 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	if err != nil {
 		return err
 	}
-	if mayHaveLastCopy(contents, kept) {
-		return aside.Move(dir)
+	switch {
+	case kept.Renewal != nil:
+		return aside.Move(dir) // Any of its files may stand in for one of a checkpoint.
+	case mayHaveLastCopy(contents, kept):
+		return discard(dir, f.shardDir(number))
 	}
 	return errors.Join(os.RemoveAll(aside.Rescued(dir)), os.RemoveAll(dir))
 }

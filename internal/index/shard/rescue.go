@@ -75,10 +75,6 @@ func (s *Shard) isPinned(id blob.ID) bool {
 func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blob.ID) bool, target string) (blobs int, err error) {
 	earlier := openSegments(target)
 	defer earlier.release()
-	rescued := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
-		blobs += len(docs)
-		return writeDonor(ctx, target, docs)
-	}}
 	for seg := range from {
 		var leaving []blob.ID
 		_ = locations.Guard(func() error { // What can't be listed can't be read either.
@@ -89,18 +85,30 @@ func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blo
 			}
 			return nil
 		})
-		err := readSegment(ctx, seg, readersOf(leaving), func(file *classifier) error {
-			file.doc.Grammars = 0 // It was read without its definitions.
-			return rescued.add(ctx, file.doc, &file.textSpace)
-		})
-		if err == nil {
-			err = rescued.flush(ctx) // The next segment may have some of the same blobs, and one can't have any twice.
-		}
+		copied, err := copyToDonor(ctx, seg, readersOf(leaving), target)
+		blobs += copied
 		if err != nil {
 			return blobs, err
 		}
 	}
 	return blobs, nil
+}
+
+// copyToDonor takes off the list, and copies into a donor folder, the wanted blobs that a segment has in good order.
+// No new segment is made from two, which may have some of the same blobs, since one can't have any twice.
+func copyToDonor(ctx context.Context, from *segment.Segment, wanted map[blob.ID]*classifier, folder string) (blobs int, err error) {
+	copied := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
+		blobs += len(docs)
+		return writeDonor(ctx, folder, docs)
+	}}
+	err = readSegment(ctx, from, wanted, func(file *classifier) error {
+		file.doc.Grammars = 0 // It was read without its definitions.
+		return copied.add(ctx, file.doc, &file.textSpace)
+	})
+	if err == nil {
+		err = copied.flush(ctx)
+	}
+	return blobs, err
 }
 
 type segments []*segment.Segment

@@ -50,6 +50,9 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	if req.WithHashes {
 		resp.Hashes = v.table.Hashes(v.meta.Epoch, maxHashesSent)
 	}
+	if req.WithDamaged {
+		resp.Damaged = wire.EncodeBitmap(v.damage.current.Clone()) // Encoding packs it, and readers share it.
+	}
 	for _, push := range req.Unreadable {
 		if v.GivenUp(push) {
 			resp.GivenUp = append(resp.GivenUp, push.Seq)

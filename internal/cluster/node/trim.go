@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// What was rescued has deleted content too. A refill takes only what the tree of
+// a damaged repository names, so the rest goes once a loss has had all its effects.
+
+// trimRescued trims what was rescued of each shard, also of those that have moved, until ctx ends.
+func (f *feed) trimRescued(ctx context.Context) {
+	for wait.Sleep(ctx, jitter(f.CheckpointEvery)) {
+		for number := range f.assignment.Load().GetCluster().GetShards() {
+			folder := aside.Rescued(f.shardDir(number))
+			if _, err := os.Lstat(folder); err != nil {
+				continue
+			}
+			if err := f.trim(ctx, number, folder); err != nil && ctx.Err() == nil {
+				upkeepFailures.WithLabelValues("repair").Inc()
+				slog.Warn("keeping all that was rescued, with any deleted content in it", "shard", number, "error", err)
+			}
+		}
+	}
+}
+
+func (f *feed) trim(ctx context.Context, number uint32, folder string) error {
+	donor := shard.OpenDonor(folder) // Before the log is asked, which then knows of whatever these were rescued for.
+	defer donor.Close()
+	before, err := f.askIfCalm(ctx, &wire.GetCheckpointsRequest{Shard: number, WithDamaged: true})
+	if before == nil {
+		return err
+	}
+	damaged, err := wire.DecodeBitmap(before.Damaged)
+	if err != nil {
+		return err
+	}
+	trees := tree.NewStore(f.Store, treeCache)
+	for id := range roaring.Values(damaged) {
+		repo, err := f.repoByID(ctx, id)
+		if err != nil {
+			return err
+		}
+		if !state.ShardsOf(repo).Contains(number) {
+			continue
+		}
+		for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {
+			if err != nil {
+				return fmt.Errorf("the tree of %s: %w", repo.Name, err)
+			}
+			donor.Need(file.Blob)
+		}
+	}
+	return donor.Trim(ctx, func() bool {
+		now, _ := f.askIfCalm(ctx, &wire.GetCheckpointsRequest{Shard: number}) // If it fails, the next pass tries again.
+		return now != nil && now.LastLoss == before.LastLoss
+	})
+}
+
+// askIfCalm returns nil while more repositories may be about to be called damaged. That is until
+// the shard's checkpoints are good and past the last loss, and any replica that it has here is waiting for nothing.
+func (f *feed) askIfCalm(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
+	if h := (*f.hosted.Load())[req.Shard]; h != nil {
+		if r := h.provedReplica(); r == nil || !r.hasCaughtUp() || r.hasOlderPushPending() || !r.settled() {
+			return nil, nil
+		}
+	}
+	kept, err := f.askCatalog(ctx, req)
+	if err != nil || kept.Renewal != nil || kept.LogFloor < kept.LastLoss {
+		return nil, err
+	}
+	return kept, nil
+}
+
+// repoByID returns a repository's current row, or nil if it has been deleted.
+func (f *feed) repoByID(ctx context.Context, id uint32) (*wire.Repo, error) {
+	list, err := f.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: id - 1, Limit: 1})
+	if err != nil || len(list.Repos) == 0 || list.Repos[0].Id != id {
+		return nil, err
+	}
+	return list.Repos[0], nil
+}

@@ -1,0 +1,106 @@
+//go:build linux
+
+package repair
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// countSetAside counts those of some files whose content is in any folder that a process has set aside.
+func (c *cluster) countSetAside(process *harness.Member, list []contract.File) int {
+	folders, err := filepath.Glob(filepath.Join(process.Dir, aside.Folder, "*"))
+	require.NoError(c.t, err)
+	var ids []blob.ID
+	for _, file := range list {
+		id, _ := blob.Hash([]byte(file.Content))
+		ids = append(ids, id)
+	}
+	found, err := shard.FindInDonors(c.t.Context(), folders, ids)
+	require.NoError(c.t, err)
+	return len(found)
+}
+
+func (c *cluster) awaitSetAside(process *harness.Member, needed, needless []contract.File) {
+	c.Await("only what is needed to be set aside", func(context.Context) error {
+		left, kept := c.countSetAside(process, needless), c.countSetAside(process, needed)
+		if left > 0 || kept < len(needed) {
+			return fmt.Errorf("it has %d needless files, and %d of the %d that are needed", left, kept, len(needed))
+		}
+		return nil
+	})
+}
+
+func TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged(t *testing.T) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	deleted, old, fresh := files("deleted", 3, 0), files("old", 3, 0), files("fresh", 1, 0)
+	w := world{"o/damaged": slices.Concat(old, fresh)}
+	process := c.Members(harness.Shard)[0]
+	var trees []string
+	bundles := c.made("bundle", func() {
+		// The same segment has both kinds of content.
+		c.pushFull("o/damaged", "1", slices.Concat(deleted, old))
+		process.Stop()
+		trees = c.made("tree", func() { c.pushFull("o/damaged", "2", w["o/damaged"]) })
+	})
+	runs, err := filepath.Glob(filepath.Join(process.Dir, "shard-0", "*.loc"))
+	require.NoError(t, err)
+	c.flip(runs...)
+	c.remove(bundles...)
+	mendTree := c.failFor(trees...)
+	c.setFlags(often)
+	c.restart(harness.Gateway)
+	process.Start()
+
+	c.awaitLog("keeping all that was rescued, with any deleted content in it\" shard=0 error=\"the tree", process)
+	require.Equal(t, len(deleted)+len(old), c.countSetAside(process, slices.Concat(deleted, old)))
+	mendTree()
+	c.awaitSetAside(process, old, deleted)
+	c.requireAll(w, "o/damaged")
+
+	w["o/other"] = fresh
+	c.pushFull("o/other", "1", fresh)
+	c.restart(harness.Gateway) // By now it tries only rarely.
+	c.requireHealed(w)
+}
+
+func TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed(t *testing.T) {
+	t.Parallel()
+	c := launchOn(t, 1, 2, 1, often)
+	w := world{"o/sound": files("sound", 3), "o/damaged": files("old", 3)}
+	for repo, list := range w {
+		c.pushFull(repo, "1", list)
+	}
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/damaged", "2", slices.Concat(w["o/damaged"], files("fresh", 1))) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w, "o/damaged")
+	c.awaitRepaired()
+
+	drained := c.Members(harness.Shard)[0]
+	folders, err := filepath.Glob(filepath.Join(drained.Dir, "shard-?"))
+	require.NoError(t, err)
+	require.Len(t, folders, 1)
+	moved := uint32(0)
+	if filepath.Base(folders[0]) == "shard-1" {
+		moved = 1
+	}
+	require.Zero(t, c.spur("drain", "--wait", drained.Name).ExitCode)
+	c.awaitSetAside(drained, files("old", 3, moved), w["o/sound"])
+
+	c.pushFull("o/damaged", "3", w["o/damaged"])
+	c.awaitSetAside(drained, nil, w["o/damaged"])
+	c.requireAll(w)
+}
