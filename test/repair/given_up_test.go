@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -346,4 +347,27 @@ func TestALostPushIsMadeAgainIfOtherRepositoriesHaveItsContent(t *testing.T) {
 	c.awaitFiles(w)
 	c.requireAll(w)
 	require.Zero(t, c.spur("verify").ExitCode)
+}
+
+func TestAMachineThatReturnsWhileItsShardIsRebuiltKeepsTheLastGoodCopy(t *testing.T) {
+	t.Parallel()
+	c := launchOn(t, 1, 2, 1, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	c.flags[harness.Catalog] = append(c.flags[harness.Catalog], "--rebuild-after=5s")
+	c.restart(harness.Catalog)
+	c.AwaitHealthy()
+
+	segments := c.firstShardFiles(".seg")
+	away, other := c.Members(harness.Shard)[0], c.Members(harness.Shard)[1]
+	if !strings.HasPrefix(segments[0], away.Dir) {
+		away, other = other, away
+	}
+	away.Stop()
+	// The replacement can neither restore the shard nor give it up.
+	c.fail(c.copies(segments...)...)
+	c.awaitLog("restoring a replica\" shard=0", other)
+	away.Start()
+	c.requireAll(w)
+	c.awaitRepaired()
 }

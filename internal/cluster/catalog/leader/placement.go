@@ -150,22 +150,23 @@ func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
 
 // repair takes a shard one step toward the right number of replicas, and reports whether it was there.
 func (p *planner) repair(shard int, nodes []*node) bool {
-	var keep, present []*node
+	var keep, present, lost []*node
 	for _, n := range nodes {
-		if !p.lost(n) {
-			present = append(present, n)
-			if !n.logged.Draining && !sharesMachine(n, keep) {
-				keep = append(keep, n)
-			}
+		if p.lost(n) {
+			lost = append(lost, n)
+			continue
+		}
+		present = append(present, n)
+		if !n.logged.Draining && !sharesMachine(n, keep) {
+			keep = append(keep, n)
 		}
 	}
 	if len(keep) < p.want {
-		// A lost replica stays listed until it is replaced, in case its disk comes back.
+		// A lost replica stays listed until its replacement serves. Its disk may come back with the last good copy.
 		if n := p.replacement(shard, present); n != nil {
-			p.add(shard, present, n)
+			p.add(shard, present, n, lost...)
 		} else if len(present) > 0 && present[0] != nodes[0] {
 			// Meanwhile another must upload.
-			lost := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(present, n) })
 			p.set(shard, append(present, lost...))
 		}
 		return false
@@ -203,10 +204,11 @@ func sharesMachine(n *node, others []*node) bool {
 	return slices.ContainsFunc(others, func(other *node) bool { return other.logged.Machine == n.logged.Machine })
 }
 
-func (p *planner) add(shard int, nodes []*node, n *node) {
+// add lists a new replica after the others, and before those that are lost.
+func (p *planner) add(shard int, nodes []*node, n *node, lost ...*node) {
 	p.load[n]++
 	p.restoring[n]++
-	p.set(shard, append(slices.Clip(nodes), n))
+	p.set(shard, slices.Concat(nodes, []*node{n}, lost))
 }
 
 func (p *planner) set(shard int, nodes []*node) {

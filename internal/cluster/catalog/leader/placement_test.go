@@ -22,6 +22,8 @@ type farm struct {
 	layout *wire.Map
 	// machines counts those ever added, and built the replicas.
 	machines, built int
+	// building holds the processes whose replicas don't serve yet.
+	building map[string]bool
 }
 
 func newFarm(t *testing.T, shards, replicas uint32) *farm {
@@ -51,7 +53,9 @@ func (f *farm) round() (changed bool) {
 	for _, p := range f.layout.Placements {
 		machines := map[string]bool{}
 		for _, name := range p.Nodes {
-			reports[name].Replicas = append(reports[name].Replicas, &wire.ReplicaReport{Shard: p.Shard})
+			if !f.building[name] {
+				reports[name].Replicas = append(reports[name].Replicas, &wire.ReplicaReport{Shard: p.Shard})
+			}
 			machines[reports[name].Node.Machine] = true
 		}
 		require.Len(f.t, machines, len(p.Nodes), "replicas of shard %d share a machine", p.Shard)
@@ -194,4 +198,33 @@ func TestUploaderKeepsItsPlaceUntilItIsLost(t *testing.T) {
 	f.lose(uploader.Machine)
 	f.settle(2)
 	require.Equal(t, placed[1], f.layout.Placements[0].Nodes[0])
+}
+
+func TestALostReplicaStaysListedUntilItsReplacementServes(t *testing.T) {
+	for _, replicas := range []int{1, 2} {
+		f := newFarm(t, 1, uint32(replicas))
+		f.add(slices.Repeat([]int{1}, 2*replicas)...)
+		f.settle(replicas)
+		first := slices.Clone(f.layout.Placements[0].Nodes)
+		f.building = map[string]bool{}
+		for _, n := range f.layout.Nodes {
+			if slices.Contains(first, n.Name) {
+				f.lose(n.Machine)
+			} else {
+				f.building[n.Name] = true
+			}
+		}
+		f.settle(2 * replicas)
+		require.NotContains(t, first, f.layout.Placements[0].Nodes[0], "another must upload")
+
+		for _, n := range f.layout.Nodes {
+			n.Down = false
+		}
+		for range 10 {
+			f.round()
+			require.Subset(t, f.layout.Placements[0].Nodes, first)
+		}
+		f.building = nil
+		f.settle(replicas)
+	}
 }
