@@ -24,6 +24,25 @@ func (c *Client) FileLines(ctx context.Context, repo, path, snapshot string, lin
 	return c.openFile(ctx, query)
 }
 
+// noBlob is an id that no content has.
+const noBlob = "ffffffffffffffffffffffffffffffffffffffff"
+
+// HasFile reports whether a readable repository has a file of any kind at a path, at its indexed commit. It needs no shard to be up.
+func (c *Client) HasFile(ctx context.Context, repo, path string) (bool, error) {
+	query := locate(repo, path, "")
+	query.Set("blob", noBlob) // The server refuses another content before it turns to a shard.
+	text, err := c.openFile(ctx, query)
+	switch {
+	case api.HasCode(err, api.CodeNotFound):
+		return false, nil
+	case api.HasCode(err, api.CodeSnapshotExpired), api.HasCode(err, api.CodeTooLarge):
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	return true, text.Close()
+}
+
 // ReadablePage returns a page of the repositories that the caller can read.
 // An owner of "" is any, a cursor of "" the start, and a limit of 0 the default.
 func (c *Client) ReadablePage(ctx context.Context, owner, cursor string, limit int) (*api.RepoList, error) {

@@ -22,9 +22,8 @@ The refusal's hint said that `--repo` would replace the files, and `spur up` gav
 **What no mark can cover.** The server must have heard of the division. If it is restored from before that, or the push that found it failed or couldn't prove that the repository was its own, and the clone leaves before any other push, the folder looks like one that only gained files.
 Disk and server are then exactly as in that case, so only a third record could tell. One in the folder would write to the user's files, and one in a cache is lost with each container; neither was built. This is open, and `TestADivisionThatTheServerHasLostStillHolds` is marked.
 
-**Commits of earlier releases.** A tester of the fixes to pushing showed the inference wrong both ways. A folder that was first pushed after its clone had left is taken as divided; the server keeps no time of a push that could tell the two apart. That is the safe error, and an upgrade step.
-A token that can only push has no list to infer from, and pushes a divided folder whole. Refusing it would stop every plain folder that such a token pushes, so that is open: `TestADivisionByAnEarlierReleaseHoldsForATokenThatCanOnlyPush` is marked.
+**Commits of earlier releases.** A tester of the fixes to pushing showed the inference [wrong both ways](bug-upgrade-divides-a-whole-folder.md).
 
 **Tests.** `TestADividedFolderIsNotPushedWholeOnceItsRepositoriesHaveLeft`, `TestOnlyItsNameEndsAFoldersDivision`, `TestAPushThatADivisionOvertakesIsRefused`, `TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed`, `TestADividedFolderStaysSoForAFollowerUntilItIsNamed`.
 
-**Cost.** A folder's commit now ends in `+whole`, so each is pushed once more, with no uploads. `spur push` of a plain folder reads its folders twice. With a token that can only push, it looks up each folder above a repository by name. A folder that an earlier release divided and then pushed whole again needs `--repo` once. None of this was timed.
+**Cost.** A folder's commit now ends in `+whole`, so each is pushed once more, with no uploads. `spur push` of a plain folder reads its folders twice, if asking by name has found one. With a token that can only push, it looks up each folder above a repository by name. A folder that an earlier release divided and then pushed whole again needs `--repo` once. None of this was timed.

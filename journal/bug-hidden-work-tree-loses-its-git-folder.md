@@ -8,11 +8,11 @@
 
 **Fix.** The paths in hidden folders that the server has as git repositories are left out of the listing, and the notice names one. It is no error, since the push of `site` never covered it.
 
-**Still open.** A token that can only push has no list, and `spur up` reads it every 30 s. Looking up each hidden folder by name would take thousands of requests for one cache, and miss any name that `--repo` gave.
+**What that left.** A token that can only push has no list, and `spur up` reads it every 30 s. Looking up each hidden folder by name would take thousands of requests for one cache, and miss any name that `--repo` gave.
 A tester of the fixes to pushing added that such a token misses a clone in a visible folder too, and that a hidden clone that was never pushed leaves no record at all.
 That tester also had `spur up` publish such a clone during a plain `rm -rf`, which removed `.git` first and then took seconds. So it did with one that had taken the folder's path, and been refused.
-A follower could remember each path at which it saw a `.git`. That wasn't built: it would freeze a folder that is moved back, and disagree with every other pusher.
+A follower could remember each path at which it saw a `.git`. That wasn't built at first: it would freeze a folder that is moved back, and disagree with every other pusher. [A later fix](bug-deleted-clone-is-published.md) avoids both, and tells what stays open.
 
-**Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`. `TestACloneThatLosesItsGitFolderJoinsNoPlainFolder` is marked.
+**Tests.** `TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder`.
 
 **Cost.** Each hidden folder is compared with the server's paths, in memory. It wasn't timed.

@@ -8,6 +8,8 @@
 
 **Fix.** Half of the whole sample must be found. A name that a cut list lacks is asked for as a file, as 688d9fc did with all. Counting it as absent would have refused every changed folder of over 10,000 files in a new container.
 
-**Test.** `TestAFolderIsComparedPastTheEndOfItsList`.
+That needed a shard, so such a folder was refused while one was down. Now every name of the sample is asked for as a file with a `blob` that no content has. The gateway answers that from the tree, with 404 or 410, and no list is read.
 
-**Cost.** Up to 16 more requests, for such folders only. They need a shard, and without it the push is refused.
+**Tests.** `TestOneSharedNameDoesNotPassForTheSameFolder`, `TestAWideFolderFollowsItsRenamedRepositoryWhileNoShardIsUp`.
+
+**Cost.** Up to 16 small requests, in place of as many lists. The Go client gains `HasFile`.

@@ -159,6 +159,30 @@ func TestMissingShardsAreAnError(t *testing.T) {
 	require.Contains(t, u.run("search", "anything").Stderr, "no 'spur up' is running")
 }
 
+func TestAWideFolderFollowsItsRenamedRepositoryWhileNoShardIsUp(t *testing.T) {
+	u := newUser(t, "--nodes=1", "--replicas=1", "--restart-after=1h")
+	pages := files{}
+	for i := range 5001 {
+		pages[fmt.Sprint("a", i)] = ""
+	}
+	site := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"x.txt": "1", "y.png": "\x00"})
+	require.NoError(t, os.Symlink("x.txt", site.Join("z")))
+	site.Write(pages)
+	u.must("push", "--wait", "--repo=acme/manual", site.Path)
+	u.Processes("shard")[0].Kill(t)
+
+	// Only the paths that come after the first 5,000 are left, and two new ones, so each of the three must be found.
+	for name := range pages {
+		require.NoError(t, os.Remove(site.Join(name)))
+	}
+	site.Write(files{"new1": "1", "new2": "2"})
+	require.Contains(t, u.must("push", site.Path), "acme/manual ")
+
+	require.NoError(t, os.RemoveAll(site.Path))
+	site.Write(files{"x.txt": "1", "pay1": "secret", "pay2": "secret"})
+	require.Contains(t, u.run("push", site.Path).Stderr, "may now be another repository")
+}
+
 func TestDrain(t *testing.T) {
 	u := newUser(t, "--replicas=1")
 	u.must("push", "--repo=o/r", "--wait", pushtest.Folder(t, t.TempDir(), files{"a": "needle 1", "b": "needle 2", "c": "needle 3"}).Path)

@@ -31,19 +31,6 @@ func noteOfBranch(ref string) string {
 	return fmt.Sprintf("%.4x", sha256.Sum256([]byte(ref)))
 }
 
-// chooseBranchNote sets branchNote. A token that can only push would drop the repository's links by changing its source, so then the note stays.
-func (p *pusher) chooseBranchNote(ctx context.Context, repo *api.Repo, branch git.Branch) error {
-	p.branchNote = noteOfBranch(branch.Ref)
-	if repo == nil || repo.WebURL == "" || p.branchNote == "" || p.branchNote == ParseOrigin(repo.Source).Branch {
-		return nil
-	}
-	session, err := p.client.Session(ctx)
-	if err == nil && !session.Admin {
-		p.branchNote = ""
-	}
-	return err
-}
-
 // checkBranch refuses a branch that HEAD doesn't name, in place of one that has gone.
 func (p *pusher) checkBranch(repo *api.Repo, branch git.Branch) error {
 	indexed := ParseOrigin(repo.Source).Branch

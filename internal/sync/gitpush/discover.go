@@ -26,7 +26,7 @@ type Found struct {
 	Loose []string
 	// hidden lists the folders that weren't searched to the end, and workTrees those whose ignored folders were passed over.
 	hidden, workTrees []string
-	// hiddenRepos lie in hidden folders, and the server has them as git repositories. They may have lost their .git.
+	// hiddenRepos lie in hidden folders, and the server knows them as git repositories. They may have lost their .git.
 	hiddenRepos []string
 	// passedOver are the plain folders that would be sources if the server had them.
 	passedOver []string
@@ -37,8 +37,15 @@ func (f *Found) Notice(ctx context.Context) (notice string) {
 	if len(f.Loose) > 0 {
 		notice = fmt.Sprintf("Left out %s lying beside the repositories, such as %q.\n", english.Plural(len(f.Loose), "file", ""), f.Loose[0])
 	}
-	if path := f.LeftOutRepo(ctx); path != "" {
-		notice += fmt.Sprintf("Left out the repositories in hidden or ignored folders, such as %q. To index one, give its path.\n", path)
+	paths := f.LeftOutRepos(ctx)
+	if len(paths) > 0 {
+		notice += "Left out the repositories in hidden or ignored folders. To index one, give its path.\n"
+	}
+	for _, path := range paths {
+		notice += fmt.Sprintf("  %q\n", path)
+	}
+	if len(paths) == maxLeftOut {
+		notice += "  There may be more.\n"
 	}
 	return notice
 }
@@ -52,15 +59,13 @@ func Discover(ctx context.Context, paths []string) (Found, error) {
 // DiscoverFor is Discover for a push, and keeps to the way in which the server has each folder.
 func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, error) {
 	s := newSurvey()
-	if len(plainFolders(paths)) > 0 {
-		if err := s.readList(ctx, c, func(api.Repo) {}); err != nil && !api.HasCode(err, api.CodeForbidden) {
-			return Found{}, err
-		}
-		if err := s.askByName(ctx, c, paths); err != nil {
-			return Found{}, err
-		}
+	if len(plainFolders(paths)) == 0 {
+		return s.discover(ctx, paths)
 	}
-	return s.discover(ctx, paths)
+	if err := s.readList(ctx, c, func(api.Repo) {}); err != nil && !api.HasCode(err, api.CodeForbidden) {
+		return Found{}, err
+	}
+	return s.askAndDiscover(ctx, c, paths)
 }
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
@@ -88,6 +93,11 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
 	separateNames(found.Sources)
 	introducePeers(found.Sources)
+	for _, source := range found.Sources {
+		if !source.IsGit() {
+			source.earlierDivision = s.reposFromUnder(source.Origin.Place)
+		}
+	}
 	return found, nil
 }
 

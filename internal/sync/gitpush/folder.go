@@ -45,6 +45,8 @@ type folder struct {
 	apart []string
 	// hiddenRepos are the paths in its hidden folders that the server has as git repositories. They are no part of it even without their .git.
 	hiddenRepos []string
+	// clones are where its listings, and those of earlier pushes, have met git repositories.
+	clones clones
 	// withWorkTrees says that the user has named its repository, and so wants the files of the git repositories under it too.
 	withWorkTrees bool
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
@@ -95,6 +97,7 @@ func (f *folder) scan(ctx context.Context) (string, error) {
 		return "", err
 	}
 	f.entries, f.changedDuringPush = entries, false
+	f.clones.forgetGone(f.root)
 	sum := sha256.New()
 	for _, e := range entries {
 		fmt.Fprintf(sum, "%d %s %s\x00", e.kind, e.id, e.path)
@@ -178,7 +181,7 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return err
 		case d.Name() == ".git" && f.isApart(filepath.Dir(relative)):
 			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || f.isApart(relative)):
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || f.isApart(relative) || git.IsBare(path)):
 			return fs.SkipDir
 		case relative == ".":
 			return rules.enter(ctx, root)
@@ -199,13 +202,16 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 	return entries, err
 }
 
-// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git.
+// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git. It remembers any that it sees.
 func (f *folder) isApart(relative string) bool {
 	if f.withWorkTrees || relative == "." {
 		return false
 	}
 	path := filepath.Join(f.root, relative)
-	return isRepo(path) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path)
+	if isRepo(path) {
+		f.clones.add(relative)
+	}
+	return f.clones.has(relative) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path)
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin

@@ -73,6 +73,8 @@ type followed struct {
 	// pushed is the server's commit, as last known, and damaged says that it needs all its files again.
 	pushed  string
 	damaged bool
+	// without is the note of a plain folder's clones that the server was last given, or found to have.
+	without string
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
@@ -81,11 +83,14 @@ type followed struct {
 func (f *follower) start(ctx context.Context) error {
 	f.known, f.survey = map[string]*followed{}, newSurvey()
 	f.compare(ctx)
-	_ = f.survey.askByName(ctx, f.Client, f.Paths) // If the server is away, the push says so.
-	found, err := f.survey.discover(ctx, f.Paths)
+	found, err := f.survey.askAndDiscover(ctx, f.Client, f.Paths)
+	if err != nil {
+		found, err = f.survey.discover(ctx, f.Paths) // If it is the server that is away, the push says so.
+	}
 	if err != nil {
 		return err
 	}
+	f.survey.remember(found.Sources)
 	f.first(ctx, found)
 	return nil
 }
@@ -126,7 +131,8 @@ func (f *follower) first(ctx context.Context, found Found) {
 func (f *follower) record(ctx context.Context, source *Source, result Result, err error) bool {
 	state := f.known[source.Path]
 	if err == nil {
-		*state = followed{source: source, pushed: result.Commit}
+		source.takeNote(result.Origin)
+		*state = followed{source: source, pushed: result.Commit, without: source.noteOfClones()}
 		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
 		f.survey.followed[source.Origin.Place] = !source.IsGit()
 		return true
@@ -134,7 +140,11 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	if err.Error() != state.failure && ctx.Err() == nil {
 		log := f.Log.With("path", source.Path, "error", err)
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOtherSource {
-			log = log.With("hint", refusal.Hint+" To give a name, run 'spur push --repo NAME PATH'.")
+			hint := refusal.Hint + " To give a name, run 'spur push --repo NAME PATH'."
+			if source.isFormerRepo {
+				hint += " If it is still refused a minute later, restart 'spur up'."
+			}
+			log = log.With("hint", hint)
 		}
 		log.Warn("can't index this yet, and will try again")
 	}
@@ -153,12 +163,14 @@ func (f *follower) compare(ctx context.Context) {
 	if err != nil {
 		return // It is asked again later.
 	}
-	fresh.split, fresh.followed = f.survey.split, f.survey.followed
+	fresh.split, fresh.followed, fresh.sightings = f.survey.split, f.survey.followed, f.survey.sightings
 	f.survey = fresh
 	for _, state := range f.known {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
 		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
-			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
+			recorded := ParseOrigin(repo.Source)
+			state.pushed, state.damaged, state.without = repo.AcknowledgedCommit, repo.Damaged, recorded.Without
+			state.source.takeNote(recorded)
 		}
 	}
 }
@@ -167,10 +179,14 @@ func (f *follower) compare(ctx context.Context) {
 func (f *follower) changed(ctx context.Context) []*Source {
 	f.compare(ctx)
 	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
+	f.survey.remember(found.Sources)
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
 		if state == nil || !state.source.isReadAs(source) {
+			if state != nil {
+				source.keepClonesOf(state.source)
+			}
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
 		} else if state.due(ctx) {
@@ -189,7 +205,16 @@ func (s *Source) isReadAs(other *Source) bool {
 		return true
 	}
 	a, b := s.tree.(*folder), other.tree.(*folder)
-	return slices.Equal(a.apart, b.apart) && slices.Equal(a.hiddenRepos, b.hiddenRepos)
+	return s.earlierDivision == other.earlierDivision && slices.Equal(a.apart, b.apart) && slices.Equal(a.hiddenRepos, b.hiddenRepos)
+}
+
+// keepClonesOf hands on what another reading of the same plain folder has seen, which the server may not have yet.
+func (s *Source) keepClonesOf(earlier *Source) {
+	now, isPlain := s.tree.(*folder)
+	before, wasPlain := earlier.tree.(*folder)
+	if isPlain && wasPlain && s.Origin == earlier.Origin {
+		now.clones = before.clones
+	}
 }
 
 func (s *followed) due(ctx context.Context) bool {
@@ -197,7 +222,7 @@ func (s *followed) due(ctx context.Context) bool {
 		return time.Now().After(s.retry)
 	}
 	commit, err := s.source.tree.head(ctx)
-	return err != nil || s.damaged || (commit != s.pushed && (commit != "" || s.pushed != noCommit))
+	return err != nil || s.damaged || s.source.noteOfClones() != s.without || (commit != s.pushed && (commit != "" || s.pushed != noCommit))
 }
 
 // readable keeps one path that can't be listed from hiding the others.

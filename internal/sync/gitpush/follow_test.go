@@ -13,10 +13,15 @@ import (
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
-// startFollower makes the first pass of Follow. look makes one more, which asks the server too, and tries again what failed.
-func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func()) {
+func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
 	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
 	require.NoError(t, f.start(t.Context()))
+	return f
+}
+
+// startFollower makes the first pass of Follow. look makes one more, which asks the server too, and tries again what failed.
+func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func()) {
+	f := newFollower(t, s, paths...)
 	return func() {
 		f.askedAt = time.Time{}
 		for _, state := range f.known {
@@ -182,11 +187,7 @@ func TestAFollowerTakesNoFolderWholeThatAlreadyHoldsARepository(t *testing.T) {
 func TestAFollowerLeavesAFolderThatWasPushedWithItsRepositories(t *testing.T) {
 	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
 	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
-	source, err := Open(src.Path)
-	require.NoError(t, err)
-	source.NameAs("me/everything")
-	_, err = Push(t.Context(), s.Client, source, Options{})
-	require.NoError(t, err)
+	pushAs(t, s, "me/everything", src.Path)
 	startFollower(t, s, src.Path)
 	require.Equal(t, pushtest.Files{"a": "1", "tool/b": "2"}, s.Files("me/everything"))
 }
@@ -203,11 +204,7 @@ func TestADividedFolderStaysSoForAFollowerUntilItIsNamed(t *testing.T) {
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
 	require.Equal(t, pushtest.Files{"pay": "new"}, s.Files("src/payroll"))
 
-	source, err := Open(src.Path)
-	require.NoError(t, err)
-	source.NameAs("me/src")
-	_, err = Push(t.Context(), s.Client, source, Options{})
-	require.NoError(t, err)
+	pushAs(t, s, "me/src", src.Path)
 	src.Write(pushtest.Files{"a": "2"})
 	look()
 	require.Equal(t, pushtest.Files{"a": "2", "payroll/pay": "new"}, s.Files("me/src"))
@@ -243,4 +240,91 @@ func TestALinkThatIsPointedAtADividedFolderEndsNoDivision(t *testing.T) {
 	require.NoError(t, os.Symlink("site", me.Join("current")))
 	look()
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+}
+
+// pushAs is `spur push --repo`.
+func pushAs(t *testing.T, s *pushtest.Server, name, path string) {
+	source, err := Open(path)
+	require.NoError(t, err)
+	source.NameAs(name)
+	_, err = Push(t.Context(), s.Client, source, Options{})
+	require.NoError(t, err)
+}
+
+func TestAFollowerTakesNothingOfACloneThatIsBeingDeleted(t *testing.T) {
+	for _, clone := range []string{".", ".deps/x", "theme"} {
+		for _, serverHears := range []bool{true, false} {
+			s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+			f := newFollower(t, s, site.Path)
+			s.Share("me/site")
+			require.NoError(t, os.RemoveAll(site.Join(clone)))
+			pushtest.Init(t, site.Join(clone)).Write(pushtest.Files{"secret": "2"})
+			if changed := f.changed(t.Context()); serverHears {
+				f.push(t.Context(), changed)
+			}
+			require.NoError(t, os.RemoveAll(site.Join(clone+"/.git")))
+			pushtest.Init(t, site.Join("other")) // So the folder is opened anew.
+			for range 2 {
+				f.push(t.Context(), f.changed(t.Context()))
+				require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"), "%s, the server hears: %v", clone, serverHears)
+				require.NoError(t, os.RemoveAll(site.Join("other")))
+				f.askedAt = time.Time{}
+			}
+		}
+	}
+}
+
+func TestAFolderThatIsPutBackInAClonesPlaceIsFollowedAgain(t *testing.T) {
+	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
+	look := startFollower(t, s, me.Join("site"))
+	s.Share("me/site")
+	require.NoError(t, os.Rename(me.Join("site"), me.Join("aside")))
+	pushtest.Init(t, me.Join("site")).Commit(pushtest.Files{"secret": "2"})
+	look()
+	require.NoError(t, os.RemoveAll(me.Join("site")))
+	require.NoError(t, os.Rename(me.Join("aside"), me.Join("site")))
+	me.Write(pushtest.Files{"site/a": "2"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"))
+}
+
+func TestAFollowerLeavesANoteOfAHiddenCloneUntilTheFolderIsNamed(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+	look := startFollower(t, s, site.Path)
+	restore := s.Backup()
+	pushtest.Init(t, site.Join(".deps/x")).Write(pushtest.Files{"b": "2"})
+	look()
+	restore()
+	look()
+	require.NoError(t, os.RemoveAll(site.Join(".deps/x/.git")))
+	look = startFollower(t, s, site.Path)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+
+	pushAs(t, s, "me/site", site.Path)
+	site.Write(pushtest.Files{".deps/x/b": "3"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "1", ".deps/x/b": "3"}, s.Files("me/site"))
+}
+
+func TestAFollowerRestsOnceTheServerHasItsNote(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
+	f := newFollower(t, s, site.Path)
+	f.askedAt = time.Now().Add(time.Hour)
+	require.Empty(t, f.changed(t.Context()))
+	f.askedAt = time.Time{}
+	f.push(t.Context(), f.changed(t.Context()))
+	f.askedAt = time.Time{}
+	require.Empty(t, f.changed(t.Context()))
+}
+
+func TestAFormerWorkTreeIsFollowedOnceItIsNamed(t *testing.T) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(pushtest.Files{"a": "1"})
+	look := startFollower(t, s, repo.Path)
+	require.NoError(t, os.RemoveAll(repo.Join(".git")))
+	look()
+	pushAs(t, s, "o/r", repo.Path)
+	repo.Write(pushtest.Files{"a": "2"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("o/r"))
 }

@@ -52,16 +52,48 @@ const dividedHint = "To close that repository, use 'spur repo set' or 'spur repo
 
 // checkDivided refuses the push of a folder that is or was divided, and first has the server keep that. The repository may be nil.
 func (p *pusher) checkDivided(ctx context.Context, repo *api.Repo) error {
-	isMarked := isMarkedDivided(repo)
-	if p.source.TakeOver || p.source.isFollowed || (!p.source.isDivided && !isMarked) {
+	if p.source.TakeOver || p.source.isFollowed || (!p.source.isDivided && !isMarkedDivided(repo)) {
 		return nil
 	}
+	return p.refuseAsDivided(ctx, repo)
+}
+
+// evidence says whether the server has a git repository from under a folder.
+type evidence int
+
+const (
+	absent evidence = iota
+	present
+	// unseen is all that a token that can only push knows, as it can't read the server's list.
+	unseen
+)
+
+// checkEarlierDivision is for a folder that an earlier release pushed, and that holds no git repository now. If one has come from under it,
+// nothing tells whether that divided it or had left before. So it may go on as a whole only if that shows no one anything new.
+func (p *pusher) checkEarlierDivision(ctx context.Context, repo *api.Repo, commit string) error {
+	if p.source.earlierDivision == absent || p.source.isFollowed || !isOfFolder(repo) || layoutOf(repo.AcknowledgedCommit) != unrecorded {
+		return nil
+	}
+	if commit == withLayout(repo.AcknowledgedCommit, layoutOf(commit)) {
+		return nil
+	}
+	if p.source.earlierDivision == unseen {
+		return api.Errorf(api.CodeOtherSource, "Push it once with the admin token. Or give its name with --repo once, which shows its readers all of the folder's files.",
+			"%s keeps its old files, since an earlier release pushed it, and this token can't see whether files have been kept out of it since", p.source.Name)
+	}
+	if repo.Public || len(repo.Readers) > 0 || p.options.publishes() {
+		return p.refuseAsDivided(ctx, repo)
+	}
+	return nil
+}
+
+func (p *pusher) refuseAsDivided(ctx context.Context, repo *api.Repo) error {
 	if repo != nil {
 		if err := p.source.Check(ctx, p.client, repo); err != nil {
 			return err
 		}
 	}
-	if isOfFolder(repo) && !isMarked {
+	if isOfFolder(repo) && !isMarkedDivided(repo) {
 		p.unproved = repo.Source == ""
 		if _, err := p.replace(ctx, repo, change{commit: withLayout(repo.AcknowledgedCommit, divided), files: each(nil)}); err != nil {
 			return err

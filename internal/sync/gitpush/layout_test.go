@@ -3,6 +3,7 @@ package gitpush_test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -25,8 +26,9 @@ func pushedFolder(t *testing.T) (*pushtest.Server, pushtest.Dir) {
 	return s, src
 }
 
-// dropLayout leaves a folder's repository as an earlier release did.
-func dropLayout(t *testing.T, s *pushtest.Server, name string) {
+// dropLayout leaves pushedFolder's repository as an earlier release did.
+func dropLayout(t *testing.T, s *pushtest.Server) {
+	const name = "me/src"
 	commit := s.Repo(name).AcknowledgedCommit
 	earlier := api.PushHeader{Repo: name, Base: &commit, Commit: strings.TrimSuffix(commit, "+whole")}
 	_, err := s.Client.Push(t.Context(), client.Push{Header: earlier})
@@ -113,12 +115,77 @@ func TestAPushThatADivisionOvertakesIsRefused(t *testing.T) {
 func TestADivisionByAnEarlierReleaseShowsInTheRepositoriesThatItPushed(t *testing.T) {
 	for clone, want := range map[string]string{"deps/tool": "refused", ".deps/tool": "me/src", "../tool": "me/src"} {
 		s, src := pushedFolder(t)
-		dropLayout(t, s, "me/src")
+		dropLayout(t, s)
 		pushtest.Init(t, src.Join(clone)).Commit(files{"d": "2"})
 		push(t, s, "its/own", src.Join(clone))
 		require.NoError(t, os.RemoveAll(src.Join(clone)))
+		s.Share("me/src")
+		src.Write(files{".env": "secret"})
 		require.Equal(t, []string{want}, pushUnnamed(t, s, src.Path), clone)
 	}
+}
+
+// afterAClone returns a folder that an earlier release pushed as me/src. A clone was pushed from under it, before or after that, and has left.
+func afterAClone(t *testing.T) (*pushtest.Server, pushtest.Dir) {
+	s, src := pushedFolder(t)
+	dropLayout(t, s)
+	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+	push(t, s, "src/tool", src.Join("tool"))
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	return s, src
+}
+
+func TestAnEarlierReleasesFolderStaysWholeIfItIsUnchanged(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		s, src := afterAClone(t)
+		s.Share("me/src")
+		s.PushOnly = pushOnly
+		require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+		src.Write(files{"docs/new": "1"})
+		require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+		require.Contains(t, s.Files("me/src"), "docs/new")
+	}
+}
+
+func TestAnEarlierReleasesFolderStaysWholeOnlyIfNoOneGains(t *testing.T) {
+	for _, access := range []string{"private", "readers", "public", "--public"} {
+		s, src := afterAClone(t)
+		var options gitpush.Options
+		switch access {
+		case "readers":
+			s.Share("me/src")
+		case "public":
+			s.Patch("me/src", api.RepoPatch{Public: new(true)})
+		case "--public":
+			options.Public = new(true)
+		}
+		src.Write(files{"docs/new": "1"})
+		found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+		require.NoError(t, err)
+		_, err = gitpush.Push(t.Context(), s.Client, found.Sources[0], options)
+		if access == "private" {
+			require.NoError(t, err)
+			require.Contains(t, s.Files("me/src"), "docs/new")
+			continue
+		}
+		require.ErrorContains(t, err, "keeps its old files", access)
+		require.NoError(t, s.Client.DeleteRepo(t.Context(), "src/tool"))
+		require.Contains(t, pushUnnamed(t, s, src.Path), "refused", "%s: the division is now marked", access)
+		require.Equal(t, firstFiles, s.Files("me/src"), access)
+	}
+}
+
+func TestAnEarlierReleasesFolderThatWasNeverDividedStaysWhole(t *testing.T) {
+	knownbug.Expect(t, "an earlier release's folder that others can read, and that has changed, needs --repo if a clone was ever pushed from under it")
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), firstFiles)
+	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+	push(t, s, "src/tool", src.Join("tool"))
+	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	pushUnnamed(t, s, src.Path)
+	dropLayout(t, s)
+	s.Share("me/src")
+	src.Write(files{"a": "2"})
+	require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
 }
 
 func TestAFolderWhoseCloneLeftBeforeItHadARepositoryIsPushedWhole(t *testing.T) {
@@ -132,27 +199,52 @@ func TestAFolderWhoseCloneLeftBeforeItHadARepositoryIsPushedWhole(t *testing.T) 
 }
 
 func TestADivisionThatTheServerHasLostStillHolds(t *testing.T) {
-	knownbug.Expect(t, "a divided folder is pushed whole if the server has no record of that, and its clones have left")
-	s, src := pushedFolder(t)
-	restore := s.Backup()
-	pushtest.Init(t, src.Join("tool"))
-	src.Write(files{".env": "secret"})
-	require.Contains(t, pushUnnamed(t, s, src.Path), "refused")
-	restore()
-	require.NoError(t, os.RemoveAll(src.Join("tool")))
-	pushUnnamed(t, s, src.Path)
-	require.Equal(t, firstFiles, s.Files("me/src"))
+	losses := map[string]func(*testing.T, *pushtest.Server, pushtest.Dir){
+		"restored": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
+			restore := s.Backup()
+			require.Contains(t, pushUnnamed(t, s, src.Path), "refused")
+			restore()
+		},
+		"push failed": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
+			_, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path}) // It gets no further.
+			require.NoError(t, err)
+		},
+		"by an earlier release, and its clone's repository deleted": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
+			dropLayout(t, s)
+			push(t, s, "src/tool", src.Join("tool"))
+			require.NoError(t, s.Client.DeleteRepo(t.Context(), "src/tool"))
+		},
+	}
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "a divided folder is pushed whole if the server has no record of that, and its clones have left")
+			s, src := pushedFolder(t)
+			s.Share("me/src")
+			pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
+			src.Write(files{".env": "secret"})
+			lose(t, s, src)
+			require.NoError(t, os.RemoveAll(src.Join("tool")))
+			pushUnnamed(t, s, src.Path)
+			require.Equal(t, firstFiles, s.Files("me/src"))
+		})
+	}
 }
 
 func TestADivisionByAnEarlierReleaseHoldsForATokenThatCanOnlyPush(t *testing.T) {
-	knownbug.Expect(t, "a token that can only push takes a folder whole that an earlier release divided")
-	s, src := pushedFolder(t)
-	dropLayout(t, s, "me/src")
-	pushtest.Init(t, src.Join("tool")).Commit(files{"d": "2"})
-	push(t, s, "src/tool", src.Join("tool"))
-	require.NoError(t, os.RemoveAll(src.Join("tool")))
+	s, src := afterAClone(t)
 	src.Write(files{".env": "secret"})
 	s.PushOnly = true
-	pushUnnamed(t, s, src.Path)
+	require.Equal(t, refused, pushUnnamed(t, s, src.Path))
 	require.Equal(t, firstFiles, s.Files("me/src"))
+}
+
+func TestOnePushByTheAdminLetsATokenThatCanOnlyPushGoOn(t *testing.T) {
+	s, src := pushedFolder(t)
+	dropLayout(t, s)
+	s.Share("me/src")
+	for i, want := range []string{"refused", "me/src", "me/src"} {
+		src.Write(files{"a": "change " + strconv.Itoa(i)})
+		s.PushOnly = i != 1
+		require.Equal(t, []string{want}, pushUnnamed(t, s, src.Path), "push %d", i)
+	}
 }

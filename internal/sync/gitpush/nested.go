@@ -81,49 +81,55 @@ func untracked(ctx context.Context, workTree string, options ...string) []string
 	return strings.FieldsFunc(string(names), func(c rune) bool { return c == 0 })
 }
 
-// LeftOutRepo returns the path of a repository that was passed over, as it lies in a hidden or ignored folder. It is "" if there is none.
-func (f *Found) LeftOutRepo(ctx context.Context) string {
-	places := map[string]bool{}
+// maxLeftOut keeps a notice on one screen, and ends the search through a home folder's caches.
+const maxLeftOut = 20
+
+// LeftOutRepos returns the paths of the repositories that were passed over, as they lie in hidden or ignored folders. It stops at maxLeftOut.
+func (f *Found) LeftOutRepos(ctx context.Context) (paths []string) {
+	met := map[string]bool{}
 	for _, source := range f.Sources {
-		places[source.Origin.Place] = true
+		met[source.Origin.Place] = true
+	}
+	add := func(path string) (goOn bool) {
+		if place := LocalPlace(path); !met[place] && len(paths) < maxLeftOut {
+			met[place] = true
+			paths = append(paths, path)
+		}
+		return len(paths) < maxLeftOut
 	}
 	for _, path := range f.hiddenRepos {
-		if !places[LocalPlace(path)] {
-			return path
-		}
+		add(path)
 	}
-	if path := repoUnder(ctx, f.hidden, places, isRepo); path != "" {
-		return path
-	}
+	goOn := visitRepos(ctx, f.hidden, isRepo, add)
 	for _, workTree := range f.workTrees {
+		if !goOn {
+			break
+		}
 		folders := untrackedRepos(ctx, workTree)
 		folders = append(folders, untracked(ctx, workTree, "--ignored", "--directory")...)
 		for i, name := range folders {
 			folders[i] = filepath.Join(workTree, name)
 		}
-		if path := repoUnder(ctx, folders, places, isOwnRepo); path != "" {
-			return path
-		}
+		goOn = visitRepos(ctx, folders, isOwnRepo, add)
 	}
-	return ""
+	return paths
 }
 
-// repoUnder returns the first repository at or under the folders that is at none of the places, or "".
-func repoUnder(ctx context.Context, folders []string, places map[string]bool, counts func(path string) bool) (first string) {
-	visit := func(path string, entry fs.DirEntry, _ error) error {
+// visitRepos shows visit the outermost repositories at or under the folders, until it reports false. It then reports false too.
+func visitRepos(ctx context.Context, folders []string, counts, visit func(path string) bool) (goOn bool) {
+	goOn = true
+	step := func(path string, entry fs.DirEntry, _ error) error {
 		switch {
-		case first != "" || ctx.Err() != nil:
+		case !goOn || ctx.Err() != nil:
 			return fs.SkipAll
 		case entry == nil || !entry.IsDir() || !counts(path):
 			return nil // What can't be read can't be pushed either.
 		}
-		if !places[LocalPlace(path)] {
-			first = path
-		}
+		goOn = visit(path)
 		return fs.SkipDir
 	}
 	for _, dir := range folders {
-		_ = filepath.WalkDir(dir, visit) // visit returns no error.
+		_ = filepath.WalkDir(dir, step) // step returns no error.
 	}
-	return first
+	return goOn
 }

@@ -47,12 +47,14 @@ type Notes struct {
 	Epoch int64
 	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
 	Branch string
+	// Without lists the paths in a plain folder that are left out because git repositories were seen there. See clones.
+	Without string
 }
 
 var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)` +
 	`(?: \(id ([0-9]+)(?:, created ([0-9]{1,18}))?\))?` +
 	`(?: \(closed ([0-9]{1,18})\))?(?: \(private ([0-9]{1,18})\))?(?: \(held ([0-9a-f]+)\))?` +
-	`(?: \(epoch ([0-9]{1,18})\))?(?: \(branch ([0-9a-f]+)\))?` +
+	`(?: \(epoch ([0-9]{1,18})\))?(?: \(branch ([0-9a-f]+)\))?(?: \(without ([^()]+)\))?` +
 	`(?: \(sync ([0-9a-f]{1,16})([0-9a-f]*)\))?$`)
 
 // ParseOrigin undoes String.
@@ -64,8 +66,8 @@ func ParseOrigin(source string) Origin {
 	}
 	return Origin{
 		Former: parts[1] != "", Place: parts[2], HostID: parts[3], Created: number(parts[4]),
-		Notes: Notes{Closed: number(parts[5]), Private: number(parts[6]), Held: parts[7], Epoch: number(parts[8]), Branch: parts[9]},
-		Sync:  parts[10], Runner: parts[11],
+		Notes: Notes{Closed: number(parts[5]), Private: number(parts[6]), Held: parts[7], Epoch: number(parts[8]), Branch: parts[9], Without: parts[10]},
+		Sync:  parts[11], Runner: parts[12],
 	}
 }
 
@@ -95,6 +97,9 @@ func (o Origin) String() string {
 	}
 	if o.Branch != "" {
 		text += " (branch " + o.Branch + ")"
+	}
+	if o.Without != "" {
+		text += " (without " + o.Without + ")"
 	}
 	if o.Sync != "" {
 		text += " (sync " + o.Sync + o.Runner + ")"

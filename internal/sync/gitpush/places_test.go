@@ -89,9 +89,8 @@ func TestAWorkTreeWithoutItsGitFolderIsRefusedUnderAMachinesNewName(t *testing.T
 	}
 }
 
-func TestAFolderIsComparedPastTheEndOfItsList(t *testing.T) {
+func TestOneSharedNameDoesNotPassForTheSameFolder(t *testing.T) {
 	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "ci/out"), files{"README": "1", "p1": "1", "p2": "1", "p3": "1"})
-	s.FolderEntries = 1
 	push(t, s, "acme/manual", dir.Path)
 	dir.Write(files{"p1": "2"})
 	require.Equal(t, []string{"acme/manual"}, pushUnnamed(t, s, dir.Path), "it is still the same")
@@ -141,40 +140,37 @@ func TestAHiddenWorkTreeWithoutItsGitFolderIsNoPartOfAPlainFolder(t *testing.T) 
 			require.Equal(t, firstFiles, s.Files("me/src"), hidden)
 			found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{given})
 			require.NoError(t, err)
-			require.Equal(t, filepath.Join(given, hidden), found.LeftOutRepo(t.Context()))
+			require.Equal(t, []string{filepath.Join(given, hidden)}, found.LeftOutRepos(t.Context()))
 		}
 	}
 }
 
-func TestARenamedFolderThatHasChangedHealsItsRepository(t *testing.T) {
-	knownbug.Expect(t, "a renamed folder that has changed needs --repo while its repository can't be listed")
-	s, src := pushedFolder(t)
-	s.Patch("me/src", api.RepoPatch{Name: new("me/renamed")})
-	s.Damage("me/renamed")
-	src.Write(files{"a": "2"})
-	require.Equal(t, []string{"me/renamed"}, pushUnnamed(t, s, src.Path))
+// withholdings are the ways in which a repository comes to show none of its paths.
+var withholdings = map[string]func(*pushtest.Server, string){
+	"damaged":        (*pushtest.Server).Damage,
+	"not searchable": (*pushtest.Server).Unindex,
 }
 
-func TestACloneThatLosesItsGitFolderJoinsNoPlainFolder(t *testing.T) {
-	for name, c := range map[string]struct {
-		path               string
-		isPushed, pushOnly bool
-	}{
-		"never pushed":       {".deps/x", false, false},
-		"push token":         {"theme", true, true},
-		"push token, hidden": {".deps/x", true, true},
-	} {
+func TestARenamedFolderThatHasChangedHealsItsRepository(t *testing.T) {
+	for name, withhold := range withholdings {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "a clone that has lost its .git joins the plain folder, if the server's list doesn't show it")
+			knownbug.Expect(t, "a renamed folder that has changed needs --repo while its repository shows no paths")
 			s, src := pushedFolder(t)
-			pushtest.Init(t, src.Join(c.path)).Commit(files{"secret": "2"})
-			if c.isPushed {
-				push(t, s, "its/own", src.Join(c.path))
-			}
-			require.NoError(t, os.RemoveAll(src.Join(c.path+"/.git")))
-			s.PushOnly = c.pushOnly
-			pushUnnamed(t, s, src.Path)
-			require.Equal(t, firstFiles, s.Files("me/src"))
+			s.Patch("me/src", api.RepoPatch{Name: new("me/renamed")})
+			withhold(s, "me/renamed")
+			src.Write(files{"a": "2"})
+			require.Equal(t, []string{"me/renamed"}, pushUnnamed(t, s, src.Path))
 		})
+	}
+}
+
+func TestARefilledFolderTakesNoRepositoryThatShowsNoPaths(t *testing.T) {
+	for name, withhold := range withholdings {
+		s, src := pushedFolder(t)
+		s.Patch("me/src", api.RepoPatch{Name: new("me/renamed"), Public: new(true)})
+		withhold(s, "me/renamed")
+		require.NoError(t, os.RemoveAll(src.Path))
+		src.Write(files{"secret": "2"})
+		require.Equal(t, refused, pushUnnamed(t, s, src.Path), name)
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -170,7 +171,7 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	}
 	if p.source.isFormerRepo {
 		return Result{}, api.Errorf(api.CodeOtherSource, "Restore its .git. To push all of its files as a plain folder, give a name with --repo.",
-			"%s is no git repository, but one was pushed from that path", p.source.Path)
+			"%s is no git repository, but one has been at that path", p.source.Path)
 	}
 	result, err := p.pushLatest(ctx)
 	if err == nil && !p.unproved {
@@ -194,8 +195,8 @@ type pusher struct {
 	before *api.Repo
 	// isNamedNow says that the user has named the repository for this very push, and not once in a hook's settings.
 	isNamedNow bool
-	// branchNote is what the attempt is to note of the source's branch, or "" to leave that as it is.
-	branchNote string
+	// branchNote and clonesNote are what the attempt is to leave in the source as Notes.Branch and Notes.Without. A branchNote of "" changes nothing.
+	branchNote, clonesNote string
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
@@ -208,7 +209,25 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) Origin {
 	}
 	after := p.source.originAfter(repo, pushing)
 	after.Branch = cmp.Or(p.branchNote, after.Branch)
+	after.Without = p.clonesNote
 	return after
+}
+
+// chooseNotes sets branchNote and clonesNote. A token that can only push would drop the repository's links by changing its source, so then the notes stay.
+func (p *pusher) chooseNotes(ctx context.Context, repo *api.Repo, branch git.Branch) error {
+	p.branchNote, p.clonesNote = noteOfBranch(branch.Ref), p.source.noteOfClones()
+	if repo == nil || repo.WebURL == "" {
+		return nil
+	}
+	recorded := ParseOrigin(repo.Source)
+	if cmp.Or(p.branchNote, recorded.Branch) == recorded.Branch && p.clonesNote == recorded.Without {
+		return nil
+	}
+	session, err := p.client.Session(ctx)
+	if err == nil && !session.Admin {
+		p.branchNote, p.clonesNote = "", recorded.Without
+	}
+	return err
 }
 
 // publish makes the repository public, unless another source has taken it since the push.
@@ -269,6 +288,11 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
+	if repo != nil {
+		recorded := ParseOrigin(repo.Source)
+		p.source.takeNote(recorded)
+		p.clonesNote = recorded.Without
+	}
 	if err := p.checkDivided(ctx, repo); err != nil {
 		return Result{}, err
 	}
@@ -280,7 +304,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if err := p.chooseBranchNote(ctx, repo, branch); err != nil {
+	if err := p.chooseNotes(ctx, repo, branch); err != nil {
 		return Result{}, err
 	}
 	if repo == nil {
@@ -290,6 +314,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	if err := p.checkFormerFolder(ctx, repo, commit); err != nil {
+		return Result{}, err
+	}
+	if err := p.checkEarlierDivision(ctx, repo, commit); err != nil {
 		return Result{}, err
 	}
 	base := repo.AcknowledgedCommit
@@ -336,7 +363,7 @@ func CommitOf(repo *api.Repo) string {
 // create makes the repository. A push alone makes a private one.
 func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	origin := p.source.Origin
-	origin.Branch = p.branchNote
+	origin.Branch, origin.Without = p.branchNote, p.clonesNote
 	repo := &api.Repo{Source: origin.String()}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()

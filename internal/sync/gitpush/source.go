@@ -25,9 +25,11 @@ type Source struct {
 	IsHooks bool
 	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.
 	isDivided bool
+	// earlierDivision is what is known of whether an earlier release, which left no mark, has divided this plain folder.
+	earlierDivision evidence
 	// isFollowed says that it is a plain folder that this process follows, and has pushed in one piece.
 	isFollowed bool
-	// isFormerRepo says that it is a plain folder whose path the server has as a git repository. Its push is refused.
+	// isFormerRepo says that it is a plain folder whose path is known as a git repository's. Its push is refused.
 	isFormerRepo bool
 	// Branch is set for a clone, and is the remote's that it holds.
 	Branch *git.Branch
@@ -68,6 +70,7 @@ func holds(plain *folder) Witness {
 	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
 		if isOfFolder(pushed) {
 			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart, hiddenRepos: plain.hiddenRepos} // A listing is for one goroutine.
+			fresh.clones.takeNote(ParseOrigin(pushed.Source).Without)
 			return fresh.resembles(ctx, c, pushed)
 		}
 		repo, ok := git.Find(plain.root)
@@ -87,4 +90,19 @@ func (s *Source) NameAs(name string) {
 func (s *Source) IsGit() bool {
 	_, ok := s.tree.(gitTree)
 	return ok
+}
+
+// takeNote tells a plain folder which clones its repository's source lists. One that the user has named leaves none out.
+func (s *Source) takeNote(recorded Origin) {
+	if plain, isPlain := s.tree.(*folder); isPlain && !plain.withWorkTrees {
+		plain.clones.takeNote(recorded.Without)
+	}
+}
+
+// noteOfClones is what its repository's source should list.
+func (s *Source) noteOfClones() string {
+	if plain, isPlain := s.tree.(*folder); isPlain {
+		return plain.clones.note()
+	}
+	return ""
 }

@@ -79,13 +79,45 @@ func TestARepositoryInAHiddenOrIgnoredFolderIsNamed(t *testing.T) {
 	}
 }
 
-func TestARepositoryInAHiddenFolderIsFound(t *testing.T) {
-	knownbug.Expect(t, "a repository in a hidden folder is only named in a notice")
+func TestEachRepositoryThatIsLeftOutIsNamedUpToAScreenful(t *testing.T) {
 	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	pushtest.Init(t, src.Join("tool"))
-	pushtest.Init(t, src.Join(".config/editor"))
-	names, _ := discover(t, src.Path)
-	require.Len(t, names, 2)
+	pushtest.Init(t, src.Join("outer")).Commit(files{".gitignore": "build/"})
+	paths := []string{".config/a", ".config/b", "outer/.cache/c", "outer/build/d"}
+	for _, path := range paths {
+		pushtest.Init(t, src.Join(path))
+	}
+	_, found := discover(t, src.Path)
+	for _, path := range paths {
+		require.Equal(t, 1, strings.Count(found.Notice(t.Context()), strconv.Quote(src.Join(path))), path)
+	}
+	require.NotContains(t, found.Notice(t.Context()), "more")
+
+	for i := range 30 {
+		src.Write(files{".config/" + strconv.Itoa(i) + "/.git/HEAD": ""})
+	}
+	require.Len(t, found.LeftOutRepos(t.Context()), 20)
+	require.Contains(t, found.Notice(t.Context()), "There may be more.")
+}
+
+func TestARepositoryInAHiddenOrIgnoredFolderIsFound(t *testing.T) {
+	for name, path := range map[string]string{"hidden": ".config/editor", "ignored": "tool/build/dependency"} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "a repository in a hidden or ignored folder is only named in a notice")
+			src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+			pushtest.Init(t, src.Join("tool")).Commit(files{".gitignore": "build/"})
+			pushtest.Init(t, src.Join(path))
+			names, _ := discover(t, src.Path)
+			require.Len(t, names, 2)
+		})
+	}
+}
+
+func TestFoldersWithTheSameHiddenDependencyDoNotClash(t *testing.T) {
+	s, infra := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "infra"), files{"prod/main.tf": "1", "test/main.tf": "2"})
+	for _, name := range []string{"prod", "test"} {
+		pushtest.Init(t, infra.Join(name+"/.terraform/modules/vpc")).Commit(files{"vpc.tf": name})
+		require.NotContains(t, pushUnnamed(t, s, infra.Join(name)), "refused")
+	}
 }
 
 func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
@@ -188,7 +220,7 @@ func TestALinkedWorkTreeInAHiddenFolderIsNamed(t *testing.T) {
 	other.Commit(files{"b": "2"})
 	other.Git("worktree", "add", site.Join(".trees/topic"))
 	_, found := discover(t, site.Path)
-	require.Equal(t, site.Join(".trees/topic"), found.LeftOutRepo(t.Context()))
+	require.Equal(t, []string{site.Join(".trees/topic")}, found.LeftOutRepos(t.Context()))
 }
 
 func TestALinkToANestedRepositoryDoublesNoneInsideIt(t *testing.T) {

@@ -2,6 +2,8 @@ package gitpush
 
 import (
 	"context"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,14 +29,23 @@ type survey struct {
 	// followed are the places of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
 	// Their paths wouldn't do, since a link can be pointed at another folder.
 	followed map[string]bool
+	// sightings are the git repositories that a follower has found, by their paths. The server may have refused one, or lost it.
+	sightings map[string]sighting
 	// nested remembers the repositories inside each work tree, by its path.
 	nested map[string][]string
+}
+
+// sighting is a folder that was a git repository when it was last looked at.
+type sighting struct {
+	folder fs.FileInfo
+	// wasPlain says that the server had a plain folder from there even then.
+	wasPlain bool
 }
 
 func newSurvey() *survey {
 	return &survey{
 		folders: map[string]layout{}, folderRepos: map[string][]*api.Repo{}, repoPaths: map[string]bool{}, aboveRepos: map[string]bool{},
-		split: map[string]bool{}, followed: map[string]bool{}, nested: map[string][]string{},
+		split: map[string]bool{}, followed: map[string]bool{}, sightings: map[string]sighting{}, nested: map[string][]string{},
 	}
 }
 
@@ -45,6 +56,9 @@ func (s *survey) note(place string, repo *api.Repo) {
 	case path == "":
 	case isOfFolder(repo):
 		s.folders[place] = layoutOf(repo.AcknowledgedCommit)
+		for _, clone := range pathsOfNote(ParseOrigin(repo.Source).Without) {
+			s.repoPaths[filepath.Join(path, clone)] = true
+		}
 	case LastCommit(repo) != "":
 		s.repoPaths[path] = true
 		for dir := filepath.Dir(path); !s.aboveRepos[dir]; dir = filepath.Dir(dir) {
@@ -73,14 +87,26 @@ func (s *survey) readList(ctx context.Context, c *client.Client, visit func(api.
 	return nil
 }
 
-// askByName notes the repositories of plain folders that the list doesn't show at their places. It may be closed to the token,
-// the machine may have a new name, or the repository of a folder that the user gave may have no source.
-func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string) error {
+// askAndDiscover reads the folders a second time only if askByName has learnt of one.
+func (s *survey) askAndDiscover(ctx context.Context, c *client.Client, paths []string) (Found, error) {
 	found, err := s.discover(ctx, paths)
 	if err != nil {
-		return err
+		return Found{}, err
 	}
-	under := found.passedOver
+	known := len(s.folders) + len(s.repoPaths)
+	if err := s.askByName(ctx, c, paths, found); err != nil {
+		return Found{}, err
+	}
+	if len(s.folders)+len(s.repoPaths) == known {
+		return found, nil
+	}
+	return s.discover(ctx, paths)
+}
+
+// askByName notes the repositories of plain folders that the list doesn't show at their places. It may be closed to the token,
+// the machine may have a new name, or the repository of a folder that the user gave may have no source.
+func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string, found Found) error {
+	under := slices.Clone(found.passedOver)
 	for _, source := range found.Sources {
 		under = append(under, source.Path)
 	}
@@ -140,8 +166,31 @@ func (s *survey) hasFolder(path string) bool {
 	return isKnown
 }
 
-// wasRepo reports a folder that the server has as a git repository. If it is none now, its push is refused.
+// remember keeps the git repositories among the sources, for as long as the very same folders stay at their paths.
+func (s *survey) remember(sources []*Source) {
+	maps.DeleteFunc(s.sightings, func(path string, seen sighting) bool { return !seen.isAt(path) })
+	for _, source := range sources {
+		if !source.IsGit() {
+			continue
+		}
+		if folder, err := os.Stat(source.Path); err == nil {
+			_, wasPlain := s.folders[source.Origin.Place]
+			s.sightings[source.Path] = sighting{folder: folder, wasPlain: wasPlain}
+		}
+	}
+}
+
+func (seen sighting) isAt(path string) bool {
+	now, err := os.Stat(path)
+	return err == nil && os.SameFile(seen.folder, now)
+}
+
+// wasRepo reports a folder that is known to have been a git repository, unless the user has since pushed it as a plain one.
+// If it is none now, its push is refused.
 func (s *survey) wasRepo(path string) bool {
+	if seen, isSeen := s.sightings[path]; isSeen && seen.isAt(path) {
+		return seen.wasPlain || !s.hasFolder(path)
+	}
 	return len(s.repoPaths) > 0 && s.repoPaths[FolderOf(LocalPlace(path))] && !s.hasFolder(path)
 }
 
@@ -175,8 +224,17 @@ func (s *survey) isDivided(dir string, holdsRepos bool) bool {
 		return false
 	case l == divided:
 		return true
-	case l == unrecorded:
-		return holdsRepos || s.aboveRepos[FolderOf(LocalPlace(dir))]
 	}
 	return holdsRepos
+}
+
+// reposFromUnder tells whether the server has a git repository that would have divided the folder at a place.
+func (s *survey) reposFromUnder(place string) evidence {
+	switch {
+	case !s.listed:
+		return unseen
+	case s.aboveRepos[FolderOf(place)]:
+		return present
+	}
+	return absent
 }

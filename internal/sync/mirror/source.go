@@ -113,8 +113,9 @@ func only(t target) func() ([]target, error) {
 func (s *source) readFolder(ctx context.Context, config Config) ([]target, error) {
 	found, err := gitpush.Discover(ctx, []string{s.label})
 	if !s.lookedForLeftOut.Swap(true) {
-		if path := found.LeftOutRepo(ctx); path != "" && !isClone(path, config.Data) {
-			config.Log.Warn("the repositories in hidden or ignored folders are left out; to mirror one, give its path", "such as", path)
+		leftOut := slices.DeleteFunc(found.LeftOutRepos(ctx), func(path string) bool { return isClone(path, config.Data) })
+		if len(leftOut) > 0 {
+			config.Log.Warn("the repositories in hidden or ignored folders are left out; to mirror one, give its path", "such as", leftOut)
 		}
 	}
 	var targets []target

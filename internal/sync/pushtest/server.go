@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,8 +39,6 @@ type Server struct {
 	Loses func(*http.Request) bool
 	// PushOnly has it answer as to a token that can only push.
 	PushOnly bool
-	// FolderEntries, if set, is where a folder's list is cut. Only then is a file served, which needs a shard.
-	FolderEntries int
 
 	t     testing.TB
 	mu    sync.Mutex
@@ -80,11 +77,7 @@ func NewServer(t testing.TB) *Server {
 	}))
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
-	mux.Handle("GET /api/v1/tree", s.handle(s.tree))
-	mux.HandleFunc("GET /api/v1/file", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Spur-Blob", "any")
-		s.handle(s.file)(w, r)
-	})
+	mux.Handle("GET /api/v1/file", s.handle(s.file))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			s.BeforePush()
@@ -176,6 +169,13 @@ func (s *Server) Damage(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.repos[name].Damaged, s.repos[name].files = true, Files{}
+}
+
+// Unindex leaves a repository as it is before its first push is searchable.
+func (s *Server) Unindex(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.repos[name].IndexedCommit = ""
 }
 
 // Attributes returns those of a repository's files that have any.
@@ -294,33 +294,17 @@ func (s *Server) nextVersion() string {
 	return strconv.Itoa(s.versions)
 }
 
-// tree lists a folder's files.
-func (s *Server) tree(r *http.Request, _ *json.Decoder) (any, *api.Error) {
-	var list api.Tree
-	for _, name := range slices.Sorted(maps.Keys(s.filesOf(r))) {
-		if dir, base := path.Split(name); dir == r.FormValue("path") {
-			list.Entries = append(list.Entries, api.TreeEntry{Name: base, Type: api.EntryFile})
-		}
-	}
-	if len(list.Entries) == 0 {
-		return nil, errNotFound
-	}
-	if s.FolderEntries > 0 && len(list.Entries) > s.FolderEntries {
-		list.Entries, list.Truncated = list.Entries[:s.FolderEntries], true
-	}
-	return list, nil
-}
-
+// file answers as a server whose shards are down, and which therefore gives no text.
 func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
-	content, exists := s.filesOf(r)[r.FormValue("path")]
-	if !exists || s.FolderEntries == 0 {
+	current := cmp.Or(s.repos[r.FormValue("repo")], &repo{})
+	content, exists := current.files[r.FormValue("path")]
+	switch wanted := r.FormValue("blob"); {
+	case !exists || current.IndexedCommit == "":
 		return nil, errNotFound
+	case wanted != "" && wanted != idOf(content):
+		return nil, &api.Error{Code: api.CodeSnapshotExpired, Message: "another blob"}
 	}
-	return content, nil
-}
-
-func (s *Server) filesOf(r *http.Request) Files {
-	return cmp.Or(s.repos[r.FormValue("repo")], &repo{}).files
+	return nil, &api.Error{Code: api.CodeUnavailable, Message: "its shard is missing"}
 }
 
 // blobs returns every content that some repository holds, by id.
