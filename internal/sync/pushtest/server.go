@@ -1,6 +1,7 @@
 package pushtest
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -33,7 +34,7 @@ const (
 // Server is a model of the API for repositories and pushes.
 type Server struct {
 	Client *client.Client
-	// BeforePush, if set, runs before each push is read.
+	// BeforePush, if set, runs once each push has arrived, before it has any effect.
 	BeforePush func()
 	// Loses, if set, runs once a request has had its effect. If it reports true, the answer is a 503.
 	Loses func(*http.Request) bool
@@ -80,6 +81,12 @@ func NewServer(t testing.TB) *Server {
 	mux.Handle("GET /api/v1/file", s.handle(s.file))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
+			// Until it has sent everything, the client reads the very files that BeforePush may change.
+			body, err := io.ReadAll(r.Body)
+			if err != nil {
+				return
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
 			s.BeforePush()
 		}
 		s.handle(s.push)(w, r)
@@ -118,7 +125,7 @@ func (s *Server) Patch(name string, patch api.RepoPatch) {
 // Share makes ann a repository's reader.
 func (s *Server) Share(name string) { s.Patch(name, api.RepoPatch{Readers: &[]string{"user:ann"}}) }
 
-// BeforeNextPush calls interfere just before the server reads its next push.
+// BeforeNextPush calls interfere just before the next push has its effect.
 func (s *Server) BeforeNextPush(interfere func()) {
 	var done atomic.Bool
 	s.BeforePush = func() {
