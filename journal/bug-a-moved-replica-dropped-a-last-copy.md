@@ -6,8 +6,11 @@
 
 **Cause.** A moved folder was kept only if it was from before the last loss.
 
-**Fix.** It is set aside while any repository is damaged.
+**Fix.** While any repository is damaged, its segments join what was rescued, which is [trimmed](bug-one-damaged-repository-keeps-deleted-content.md) to what the damaged repositories need.
 
-**Tests.** `TestAMovedShardsFolderIsKeptIfItMayHaveALastCopy`, which checks only the decision.
+The first fix set the whole folder aside, where it stayed with all its deleted content. A tester of operations showed that it could also lose data: `set-aside` keeps two copies of a shard, so a move pushed out one that had a last copy.
+A copy that has to make room, for any reason, now leaves its segments with what was rescued.
 
-**Cost.** While a repository is damaged, moving shards frees no disk until the operator empties `set-aside`. That holds at most two copies of a shard on a process.
+**Tests.** `TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed`, `TestNoSegmentIsLostHoweverOftenAShardIsSetAside` and `TestAMovedShardsFolderIsKeptIfItMayHaveALastCopy`.
+
+**Cost.** While a repository is damaged, a move frees its disk some minutes later.

@@ -29,6 +29,16 @@ func discard(dir, home string) error {
 	return os.RemoveAll(dir)
 }
 
+// setAside keeps a folder of the shard whose place is home. It rescues the content of the copy that has to make room.
+func setAside(dir, home string) error {
+	if displaced := aside.Displaced(dir); displaced != "" {
+		if err := shard.RescueAll(displaced, aside.Rescued(home)); err != nil {
+			return err
+		}
+	}
+	return aside.Move(dir)
+}
+
 func (h *host) noteRescued(blobs int, err error) error {
 	if blobs > 0 {
 		slog.Info("keeping content that may have no other copy, until no repository can need it", "shard", h.number, "blobs", blobs)

@@ -77,7 +77,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 	mayHaveWhatIsLost := contents != nil && (r.feed.predatesRecovery(contents.Position) || kept.LastLoss > contents.Epoch)
 	switch {
 	case errors.Is(r.unfit, errForeign), errors.Is(r.unfit, errTooOld) && mayHaveWhatIsLost:
-		if err := aside.Move(r.dir); err != nil {
+		if err := setAside(r.dir, r.dir); err != nil {
 			return err
 		}
 	case errors.Is(r.unfit, errOvertaken) && contents != nil:

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/shard"
-	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -29,7 +28,7 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 	if err != nil {
 		return err
 	}
-	return aside.Move(h.dir)
+	return setAside(h.dir, h.dir)
 }
 
 // mendFromSpares commits the newest checkpoint anew, if the folders that were set aside here have all

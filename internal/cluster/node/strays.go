@@ -43,7 +43,7 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 		return os.RemoveAll(dir)
 	}
 	if contents != nil && (f.foreign(contents.Position, cluster, number) || f.predatesRecovery(contents.Position)) {
-		return aside.Move(dir)
+		return setAside(dir, f.shardDir(number))
 	}
 	kept, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
 	if err != nil {
@@ -51,7 +51,7 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	}
 	switch {
 	case kept.Renewal != nil:
-		return aside.Move(dir) // Any of its files may stand in for one of a checkpoint.
+		return setAside(dir, f.shardDir(number)) // Any of its files may stand in for one of a checkpoint.
 	case mayHaveLastCopy(contents, kept):
 		return discard(dir, f.shardDir(number))
 	}

@@ -35,7 +35,11 @@ func RescueAll(old, target string) error {
 		return err
 	}
 	for _, file := range files {
-		if err := os.Rename(file.Name, filepath.Join(target, filepath.Base(file.Name))); err != nil {
+		moved := filepath.Join(target, filepath.Base(file.Name))
+		if _, err := os.Lstat(moved); err == nil {
+			moved = filepath.Join(target, randomName()+segmentExt) // Either copy may be the good one.
+		}
+		if err := os.Rename(file.Name, moved); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ const kept = 2
 // Move renames PARENT/NAME to PARENT/set-aside/NAME.N. It does nothing if dir is absent.
 func Move(dir string) error {
 	dir = filepath.Clean(dir)
-	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+	if isAbsent(dir) {
 		return nil
 	}
 	target, err := makeRoom(dir)
@@ -61,6 +61,20 @@ func Has(dir string) bool {
 	})
 }
 
+// Displaced returns the copy that Move would remove to make room for dir, or "" if there is none.
+func Displaced(dir string) string {
+	places := Places(dir)
+	if isAbsent(dir) || slices.ContainsFunc(places, isAbsent) {
+		return ""
+	}
+	return places[len(places)-1]
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // makeRoom returns a free path for dir.
 func makeRoom(dir string) (string, error) {
 	if err := durable.MkdirAll(filepath.Join(filepath.Dir(dir), Folder)); err != nil {
@@ -68,7 +82,7 @@ func makeRoom(dir string) (string, error) {
 	}
 	places := Places(dir)
 	for _, target := range places {
-		if _, err := os.Lstat(target); errors.Is(err, fs.ErrNotExist) {
+		if isAbsent(target) {
 			return target, nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // publishAndLose gives up a push that has been published.
@@ -81,4 +82,14 @@ func TestABundleStaysForEachDamagedRepositoryThatMayNeedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABundleLeavesThoughADamagedRepositoryHasNamedSomeContentSince(t *testing.T) {
+	knownbug.Expect(t, "a bundle that was given up stays whole, with any deleted content in it, while a repository that may need it is damaged")
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/deleted"), setPublic("o/damaged"))
+	deleted := h.pushBundle("o/deleted", &wire.Commit{Id: "c1"})
+	h.publishAndLose(deleted)
+	h.publishAndLose(h.pushNaming("o/damaged", "c1"))
+	require.False(t, h.isHeldLongAfterDeleting("o/deleted", deleted))
 }
