@@ -107,14 +107,16 @@ type request struct {
 
 // call sends in, unless it is nil, as JSON, and decodes the answer.
 func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, error) {
-	body, err := c.open(ctx, req, in)
+	var answer []byte
+	err := c.send(ctx, req, in, func(body io.ReadCloser) (err error) {
+		defer body.Close()
+		if answer, err = io.ReadAll(body); err != nil {
+			return fmt.Errorf("reading the answer to %s %s: %w", req.method, req.path, err)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	defer body.Close()
-	answer, err := io.ReadAll(body)
-	if err != nil {
-		return nil, fmt.Errorf("reading the answer to %s %s: %w", req.method, req.path, err)
 	}
 	out := new(Out)
 	if json.Unmarshal(answer, out) != nil || !isOwnAnswer(answer, out) {
@@ -168,12 +170,21 @@ func (c *Client) errNotSpur(answer string) error {
 	return fmt.Errorf("%s answered %s; is that a Spur server?", c.Server(), answer)
 }
 
-// open returns the body of a 200 answer, trying again while that is safe.
-func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, error) {
+// open returns the body of a 200 answer, for the caller to stream.
+func (c *Client) open(ctx context.Context, req request, in any) (opened io.ReadCloser, err error) {
+	err = c.send(ctx, req, in, func(body io.ReadCloser) error {
+		opened = body
+		return nil
+	})
+	return opened, err
+}
+
+// send gives take the body of a 200 answer. If either fails, it tries again while that is safe.
+func (c *Client) send(ctx context.Context, req request, in any, take func(io.ReadCloser) error) error {
 	if in != nil {
 		encoded, err := json.Marshal(in)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if req.header == nil {
 			req.header = http.Header{}
@@ -186,18 +197,21 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 	var giveUp time.Time
 	for {
 		body, after, err := c.attempt(ctx, req)
+		if err == nil {
+			err = take(body)
+		}
 		if err == nil || !retryable(err, req.once) {
-			return body, err
+			return err
 		}
 		pause := max(after, waits.NextBackOff())
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(c.retryFor)
 		}
 		if pause > time.Until(giveUp) {
-			return nil, err
+			return err
 		}
 		if !wait.Sleep(ctx, pause) {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -263,6 +277,10 @@ func IsUnanswered(err error) bool {
 	}
 	if network, ok := errors.AsType[*net.OpError](err); ok {
 		return network.Op != "dial"
+	}
+	// net/http doesn't export its error for a connection that was closed before the request was written.
+	if failed, ok := errors.AsType[*url.Error](err); ok && failed.Err.Error() == "http: server closed idle connection" {
+		return true
 	}
 	return api.HasCode(err, api.CodeUnavailable) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }

@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -28,12 +32,15 @@ type reply struct {
 	header http.Header
 	body   string
 	err    error
+	// cut breaks the connection after the body.
+	cut bool
 }
 
 var (
 	// ok has a field of each kind of write's answer.
 	ok     = reply{status: http.StatusOK, body: `{"version": "1", "deleted": "o/r", "commit": "c", "ended": 1, "draining": true}`}
 	broken = reply{err: io.ErrUnexpectedEOF}
+	cutOff = reply{status: http.StatusOK, body: `{"version":`, cut: true}
 )
 
 func refuse(code, retryAfter string) reply {
@@ -53,7 +60,11 @@ func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err = errors.Join(err, next.err); err != nil {
 		return nil, err
 	}
-	return &http.Response{StatusCode: next.status, Header: next.header, Body: io.NopCloser(strings.NewReader(next.body))}, nil
+	var answer io.Reader = strings.NewReader(next.body)
+	if next.cut {
+		answer = io.MultiReader(answer, iotest.ErrReader(io.ErrUnexpectedEOF))
+	}
+	return &http.Response{StatusCode: next.status, Header: next.header, Body: io.NopCloser(answer)}, nil
 }
 
 func scripted(t *testing.T, server string, replies ...reply) (*client.Client, *script) {
@@ -108,7 +119,7 @@ func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
 			"rename":           {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Name: new("o/s")}) }},
 			"delete":           {false, func(c *client.Client) error { return c.DeleteRepo(ctx, "o/r") }},
 		} {
-			for _, unknown := range []reply{refuse(api.CodeUnavailable, "1"), broken, {status: http.StatusBadGateway, body: "<html>"}} {
+			for _, unknown := range []reply{refuse(api.CodeUnavailable, "1"), broken, cutOff, {status: http.StatusBadGateway, body: "<html>"}} {
 				c, _ := scripted(t, loopback, unknown, ok)
 				require.Equal(t, call.safe, call.do(c) == nil, name)
 			}
@@ -119,6 +130,21 @@ func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
 			c, _ = scripted(t, loopback, refuse(api.CodeForbidden, ""), ok)
 			require.True(t, api.HasCode(call.do(c), api.CodeForbidden), name)
 		}
+	})
+}
+
+// The supervisor of `spur up` accepts and closes connections while it restarts the gateway.
+func TestAConnectionThatClosesBeforeTheRequestIsSentCountsAsBroken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			return near, far.Close()
+		}}
+		c, err := client.New(client.Config{Server: loopback, Transport: transport, RetryFor: -1})
+		require.NoError(t, err)
+		awaitClose := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { time.Sleep(time.Second) }}
+		_, err = c.Search(httptrace.WithClientTrace(t.Context(), awaitClose), api.SearchRequest{Query: "x"})
+		require.True(t, client.IsUnanswered(err), "%v", err)
 	})
 }
 
