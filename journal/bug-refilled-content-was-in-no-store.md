@@ -5,7 +5,7 @@ Restored, that backup had lost both. So had the cluster if its shards' disks wer
 
 **Cause.** [A refill](bug-a-returning-replica-healed-nothing.md) names content by its id, and a replica took it from its old folder. Only a twin that lacked it would have asked for a checkpoint.
 
-**Fix.** The entry that publishes a refill asks its shards for new checkpoints, until both that are kept are past it. Meanwhile their replicas offer no content to pushes, and a backup won't end on such a state.
+**Fix.** The entry that publishes a refill asks its shards for new checkpoints, until both that are kept are past it. Meanwhile [no push can rely on their content](bug-searchable-content-is-refused-after-a-loss.md), and a backup won't end on such a state.
 It does so for every refill, since content on a replica that has come back may be in no store either.
 The same tester then showed it with no refill: shards that had applied a bundle went on offering its content after another shard had given it up. So the loss of a bundle does the same for its repositories' shards.
 

@@ -1946,6 +1946,18 @@ func (m *Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unstored {
+		i--
+		if m.Unstored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Oversized {
 		i--
 		if m.Oversized {
@@ -3219,6 +3231,9 @@ func (m *Found) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Oversized {
+		n += 3
+	}
+	if m.Unstored {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8673,6 +8688,26 @@ func (m *Found) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Oversized = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,6 @@ import (
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // awaitFiles waits for an answer from every shard with exactly these files.
@@ -71,7 +70,7 @@ func TestAReplicaThatReturnsHealsWhatWasGivenUp(t *testing.T) {
 	}
 }
 
-// awaitOffered waits until a push may name a file by its id, which it can't while that shard's content may be in no store.
+// awaitOffered waits until a push needn't carry a file's content, which it should while that shard's content may be in no store.
 func (c *cluster) awaitOffered(file contract.File) {
 	c.Await("content to be offered to pushes", func(ctx context.Context) error {
 		missing, err := c.admin.MissingBlobs(ctx, contract.BlobID(file.Content))
@@ -265,7 +264,6 @@ func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
 
 func TestSearchableContentCanBeNamedByIDJustAfterAnotherBundleIsLost(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "for some seconds after a bundle is given up, a push that names searchable content by its id gets 422")
 	c := launch(t, 1, 1)
 	w := c.fill()
 	c.kill(harness.Shard)
@@ -274,7 +272,10 @@ func TestSearchableContentCanBeNamedByIDJustAfterAnotherBundleIsLost(t *testing.
 	c.StartAll()
 	c.requireAll(w, "o/lost")
 	searchable := w["o/first"][0]
-	c.push(contract.Push{Repo: "o/copy", Commit: "1", Full: true, Files: []contract.File{{Path: searchable.Path, Blob: contract.BlobID(searchable.Content)}}})
+	c.push(contract.Push{Repo: "o/copy", Commit: "1", Full: true, Wait: true, Files: []contract.File{{Path: searchable.Path, Blob: contract.BlobID(searchable.Content)}}})
+	w["o/copy"] = []contract.File{searchable}
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w, "o/lost")
 }
 
 func TestEitherReplicaAloneStoresWhatARefillHasNamed(t *testing.T) {

@@ -188,7 +188,9 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 	if err := p.readFiles(ctx, first, lines); err != nil {
 		return nil, err
 	}
-	p.references.lookUp(ctx)
+	if err := p.references.finish(ctx); err != nil {
+		return nil, err
+	}
 	p.references.known, p.old.fingerprints = nil, nil // What follows has better use for their memory.
 
 	commit := &wire.Commit{Id: p.header.Commit, Tree: p.last.GetTree()}

@@ -3,14 +3,20 @@ package ingest
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // lookupBatch makes a request to shards of about 400 KB.
 const lookupBatch = 16 << 10
+
+// storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
+const storedPoll = 500 * time.Millisecond
 
 // references checks that each blob that a push only names has content somewhere.
 type references struct {
@@ -18,11 +24,15 @@ type references struct {
 	at    wire.Point
 	// Without mayLookUp, every blob that the push doesn't itself hold is missing. See Owners.
 	mayLookUp bool
+	// Without mayWait, so is one that the store may lack, since sending its content is quicker.
+	mayWait bool
 
 	// known holds the blobs that need no lookup, or no second one.
 	known   map[blob.ID]struct{}
 	queue   []blob.ID
 	missing []string
+	// unstored holds those that are searchable, and that the store may lack just after a loss.
+	unstored []blob.ID
 	// reuseEpoch is at's once the push depends on what a shard had then.
 	reuseEpoch uint64
 }
@@ -32,7 +42,7 @@ func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 	if sender.refills {
 		blobs = anyReplica(in.cfg.FindAnywhere)
 	}
-	return &references{blobs: blobs, mayLookUp: sender.Owners == nil, at: at, known: map[blob.ID]struct{}{}}
+	return &references{blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at, known: map[blob.ID]struct{}{}}
 }
 
 // note takes a file that the push puts in its tree. A repeat stores nothing, so it needs no content.
@@ -75,11 +85,39 @@ func (r *references) lookUp(ctx context.Context) {
 		found, _ = r.blobs.Lookup(ctx, r.at, r.queue, false)
 	}
 	for _, id := range r.queue {
-		if _, ok := found[id]; !ok {
+		switch blob, ok := found[id]; {
+		case !ok, blob.GetUnstored() && !r.mayWait:
 			r.missing = append(r.missing, id.String())
+		case blob.GetUnstored():
+			r.unstored = append(r.unstored, id)
 		}
 	}
 	r.queue, r.reuseEpoch = nil, r.at.Epoch
+}
+
+// finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.
+func (r *references) finish(ctx context.Context) error {
+	r.lookUp(ctx)
+	for began := time.Now(); len(r.unstored) > 0 && len(r.missing) == 0; {
+		if time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, storedPoll) {
+			return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly, or with the content that blobs/missing lists.",
+				"shards are still repairing the store's copy of content that the push names")
+		}
+		r.askAgain(ctx)
+	}
+	return nil
+}
+
+// askAgain goes through the unstored blobs until it meets one that still is, since a whole shard's are stored at once.
+func (r *references) askAgain(ctx context.Context) {
+	for len(r.unstored) > 0 {
+		rest := max(0, len(r.unstored)-lookupBatch)
+		r.queue, r.unstored = slices.Clone(r.unstored[rest:]), r.unstored[:rest]
+		r.lookUp(ctx)
+		if len(r.unstored) > rest {
+			return
+		}
+	}
 }
 
 // refusal returns nil unless a blob was found missing.
@@ -102,6 +140,7 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 		return nil, err
 	}
 	r := in.newReferences(Sender{Owners: owners}, now.Snapshot())
+	r.mayWait = false
 	for _, id := range ids {
 		r.need(ctx, id)
 	}

@@ -1,12 +1,18 @@
 package ingest
 
 import (
+	"cmp"
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // pushWithToken returns the outcome of a push by a token that can only push, and how many blobs it lists as missing.
@@ -78,4 +84,52 @@ func TestAnOversizedFilesIDNamesNoContentInItsOwnPush(t *testing.T) {
 	big, copied := api.PushLine{Path: "big", Oversized: true}, api.PushLine{Path: "copy", Blob: blob.Oversized([]byte("big")).String()}
 	require.Equal(t, api.CodeMissingBlobs, c.push(full("c1"), big, copied))
 	require.Equal(t, api.CodeMissingBlobs, c.push(full("c1"), api.PushLine{Path: "big", Blob: copied.Blob}, copied))
+}
+
+// repairingShards have every blob, and say that the store may lack it until some moment.
+type repairingShards struct{ storedAt time.Time }
+
+func (s repairingShards) Lookup(_ context.Context, _ wire.Point, ids []blob.ID, _ bool) (map[blob.ID]*wire.Found, bool) {
+	found := map[blob.ID]*wire.Found{}
+	for _, id := range ids {
+		if id != blob.Empty {
+			found[id] = &wire.Found{Unstored: time.Now().Before(s.storedAt)}
+		}
+	}
+	return found, true
+}
+
+func TestAPushWaitsUntilTheStoreHasWhatItNames(t *testing.T) {
+	const repair = 5 * time.Second
+	for name, test := range map[string]struct {
+		repair, waited time.Duration
+		namesAbsent    bool
+		want           string
+	}{
+		"there is no repair": {want: "ok"},
+		"it ends":            {repair: repair, waited: repair, want: "ok"},
+		"it goes on":         {repair: time.Hour, waited: limits.PushQueueTime, want: api.CodeRateLimited},
+		"a blob is missing":  {repair: repair, namesAbsent: true, want: api.CodeMissingBlobs},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			r := New(Config{Blobs: repairingShards{began.Add(test.repair)}}).newReferences(Sender{}, wire.Point{Epoch: 1})
+			for i := range lookupBatch + 1 {
+				r.need(t.Context(), blob.ID{1, byte(i), byte(i >> 8)})
+			}
+			if test.namesAbsent {
+				r.need(t.Context(), blob.Empty)
+			}
+			require.Equal(t, test.want, outcome(cmp.Or(r.finish(t.Context()), r.refusal())), name)
+			require.Equal(t, test.waited, time.Since(began), name)
+		})
+	}
+}
+
+func TestContentThatTheStoreMayLackIsAskedFor(t *testing.T) {
+	cfg := newCluster(t).cfg
+	cfg.Blobs = repairingShards{time.Now().Add(time.Hour)}
+	missing, err := New(cfg).Missing(t.Context(), nil, []blob.ID{{1}, blob.Empty})
+	require.NoError(t, err)
+	require.Equal(t, []string{blob.ID{1}.String(), blob.Empty.String()}, missing)
 }

@@ -42,7 +42,7 @@ type replica struct {
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
 	lastLoss atomic.Uint64
-	// unstored is not zero while wire.Renewal's may not be. No push may then name the replica's content by its id.
+	// unstored is not zero while wire.Renewal's may not be. A push that names the replica's content by its id must then wait.
 	unstored atomic.Uint64
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}

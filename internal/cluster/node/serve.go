@@ -106,7 +106,9 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
 		if forPush := !req.Text && !req.Anywhere; forPush && r.unstored.Load() != 0 {
-			found = nil
+			for _, blob := range found {
+				blob.Unstored = true
+			}
 		}
 		if err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)

@@ -90,6 +90,9 @@ func TestABundleLeavesThoughADamagedRepositoryHasNamedSomeContentSince(t *testin
 	h.write(&wire.Batch{}, setPublic("o/deleted"), setPublic("o/damaged"))
 	deleted := h.pushBundle("o/deleted", &wire.Commit{Id: "c1"})
 	h.publishAndLose(deleted)
+	for range 3 {
+		h.passFloor() // From here on, whatever a push can name is in the checkpoints.
+	}
 	h.publishAndLose(h.pushNaming("o/damaged", "c1"))
 	require.False(t, h.isHeldLongAfterDeleting("o/deleted", deleted))
 }
