@@ -5,7 +5,7 @@
 **How it showed.** A repository whose content is gone for good is tried for ever, in the end every 10 minutes by each gateway. Each try downloaded every kept bundle that the store gave, and asked for each that it didn't.
 So the store's work was the damaged repositories times the kept bundles. No answer was wrong.
 
-**Fix.** A gateway remembers which blobs each kept bundle has. A whole one is downloaded once, and again only for a refill that can succeed. One that is damaged or can't be read is tried once in each pass over the repositories.
+**Fix.** A gateway remembers which blobs each kept bundle has. A whole one is downloaded once, and again only for a refill that can succeed, unless that has just read it. One that is damaged or can't be read is tried once in each pass over the repositories.
 
 **Test.** `TestRefillsThatFailDoNotDownloadTheKeptBundlesAgain`.
 

@@ -6,7 +6,6 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/store/bundle"
-	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -21,6 +20,11 @@ type keptBundles struct {
 	listings *lru.Cache[string, listing]
 	// round counts the passes over the damaged repositories.
 	round int
+	// last is the bundle that was read last in this refill. Most refills need only the one that they have just listed.
+	last struct {
+		name string
+		data []byte
+	}
 }
 
 // listing is what could be read of a bundle.
@@ -41,16 +45,33 @@ func (k *keptBundles) list(ctx context.Context, ref *wire.BundleRef) []blob.ID {
 		return known.blobs
 	}
 	found := listing{round: k.round}
-	if data, err := objstore.ReadUnchecked(ctx, k.store, ref.Object); err == nil {
-		_, damage := bundle.Check(data, frame.Salt(ref.Salt))
-		found.whole = damage == nil
-		for stored := range bundle.Blobs(data, ref, func(uint32) bool { return true }) {
-			found.blobs = append(found.blobs, blob.ID(stored.Id))
+	if data, err := k.read(ctx, ref); err == nil {
+		found.whole = true
+		for slice, damage := range bundle.Slices(data, ref, func(uint32) bool { return true }) {
+			found.whole = found.whole && damage == nil
+			for _, stored := range slice.GetBlobs() {
+				found.blobs = append(found.blobs, blob.ID(stored.Id))
+			}
 		}
 	}
 	k.listings.Add(ref.Object, found, len(ref.Object)+cap(found.blobs)*len(blob.ID{}))
 	return found.blobs
 }
+
+// read returns a bundle's bytes, unchecked.
+func (k *keptBundles) read(ctx context.Context, ref *wire.BundleRef) ([]byte, error) {
+	if k.last.name == ref.Object {
+		return k.last.data, nil
+	}
+	k.dropLast()
+	data, err := objstore.ReadUnchecked(ctx, k.store, ref.Object)
+	if err == nil {
+		k.last.name, k.last.data = ref.Object, data
+	}
+	return data, err
+}
+
+func (k *keptBundles) dropLast() { k.last.name, k.last.data = "", nil }
 
 // forget is for a bundle that may no longer be as it was listed.
 func (k *keptBundles) forget(ref *wire.BundleRef) { k.listings.Take(ref.Object) }

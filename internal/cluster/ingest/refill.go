@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -18,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -84,6 +84,7 @@ func (in *Ingester) refill(ctx context.Context, name string, kept *keptBundles) 
 		in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), kept: kept, bundles: before.KeptBundles,
 		lacking: map[blob.ID]tree.Entry{}, sources: map[*wire.BundleRef][]blob.ID{},
 	}
+	defer kept.dropLast()
 	files, err := r.countWhole(ctx)
 	if err != nil {
 		return err
@@ -91,8 +92,12 @@ func (in *Ingester) refill(ctx context.Context, name string, kept *keptBundles) 
 	// With the base, it can't land on a later commit.
 	header := api.PushHeader{Repo: name, Commit: last.Id, Base: &last.Id, Full: true, Files: files}
 	body, into := io.Pipe()
+	var writing sync.WaitGroup
+	defer writing.Wait() // It uses kept, as the next refill will.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer body.Close()
-	go func() { into.CloseWithError(r.writePush(ctx, into, header)) }()
+	writing.Go(func() { into.CloseWithError(r.writePush(ctx, into, header)) })
 	_, _, err = in.land(ctx, Sender{refills: true}, body, "")
 	return err
 }
@@ -168,19 +173,21 @@ func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.I
 	for _, id := range ids {
 		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
 	}
-	data, err := objstore.ReadUnchecked(ctx, r.in.cfg.Store, ref.Object)
+	data, err := r.kept.read(ctx, ref)
 	if err != nil {
 		r.kept.forget(ref)
 		return err
 	}
-	for stored := range bundle.Blobs(data, ref, func(shard uint32) bool { return onShard[shard] }) {
-		id := blob.ID(stored.Id)
-		if !left[id] {
-			continue
-		}
-		delete(left, id)
-		if err := each(r.lacking[id], stored.Content); err != nil {
-			return err
+	for slice := range bundle.Slices(data, ref, func(shard uint32) bool { return onShard[shard] }) {
+		for _, stored := range slice.GetBlobs() { // A bad slice is nil.
+			id := blob.ID(stored.Id)
+			if !left[id] {
+				continue
+			}
+			delete(left, id)
+			if err := each(r.lacking[id], stored.Content); err != nil {
+				return err
+			}
 		}
 	}
 	if len(left) > 0 {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -55,7 +56,7 @@ func (d *damagedCluster) Submit(_ context.Context, command *wire.Command) (*wire
 func (d *damagedCluster) refill(t *testing.T) error {
 	cfg := d.cfg
 	cfg.Catalog, cfg.FindAnywhere = d, d.findAnywhere
-	return New(cfg).refill(t.Context(), full("").Repo, d.kept)
+	return New(cfg).refill(t.Context(), full("").Repo, cmp.Or(d.kept, newKeptBundles(cfg.Store)))
 }
 
 func (c *cluster) entriesOf(t *testing.T, commit *wire.Commit) (entries []tree.Entry) {
@@ -131,6 +132,16 @@ func TestRefillsThatFailDoNotDownloadTheKeptBundlesAgain(t *testing.T) {
 	store.failing = ""
 	require.NoError(t, d.refill(t))
 	require.Equal(t, c.entriesOf(t, c.accepts[1].Commit), c.entriesOf(t, d.accept.Commit))
+}
+
+func TestARefillFromOneBundleDownloadsItOnce(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("first", "a"))
+	store := &countedSource{Source: c.cfg.Store, reads: map[string]int{}}
+	d := &damagedCluster{cluster: c, lacksContent: true, bundles: c.accepts[0].Bundles, kept: newKeptBundles(store)}
+	require.NoError(t, d.refill(t))
+	require.Equal(t, map[string]int{d.bundles[0].Object: 1}, store.reads)
+	require.Nil(t, d.kept.last.data)
 }
 
 // checkingStore withholds bundles unless they are read in ranges, as S3 does with one that has a bad bit anywhere.

@@ -45,22 +45,20 @@ func tableLength(data []byte) int {
 	return len(data) - slices
 }
 
-// Blobs yields the blobs in those slices of a whole bundle that are good, and that wanted picks by their shard.
-func Blobs(data []byte, ref *wire.BundleRef, wanted func(shard uint32) bool) iter.Seq[*wire.Blob] {
-	return func(yield func(*wire.Blob) bool) {
+// Slices yields those slices of a whole bundle that wanted picks by their shard. It yields an error for each that is bad, or for a bad table.
+func Slices(data []byte, ref *wire.BundleRef, wanted func(shard uint32) bool) iter.Seq2[*wire.Slice, error] {
+	return func(yield func(*wire.Slice, error) bool) {
 		offset := tableLength(data)
-		table, _ := parseTable(data[:offset], frame.Salt(ref.GetSalt())) // A bad table has no rows.
+		table, err := parseTable(data[:offset], frame.Salt(ref.GetSalt()))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
 		for _, row := range table {
 			stored := data[offset:][:row.length]
 			offset += int(row.length)
-			if !wanted(row.shard) {
-				continue
-			}
-			slice, _ := DecodeSlice(ref, stored) // A bad slice is nil.
-			for _, blob := range slice.GetBlobs() {
-				if !yield(blob) {
-					return
-				}
+			if wanted(row.shard) && !yield(DecodeSlice(ref, stored)) {
+				return
 			}
 		}
 	}
