@@ -178,8 +178,11 @@ func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.I
 		r.kept.forget(ref)
 		return err
 	}
-	for slice := range bundle.Slices(data, ref, func(shard uint32) bool { return onShard[shard] }) {
-		for _, stored := range slice.GetBlobs() { // A bad slice is nil.
+	for slice, damage := range bundle.Slices(data, ref, func(shard uint32) bool { return onShard[shard] }) {
+		if damage != nil {
+			continue
+		}
+		for _, stored := range slice.Blobs {
 			id := blob.ID(stored.Id)
 			if !left[id] {
 				continue
