@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,16 +28,23 @@ const (
 // host is one endpoint, with its own pool of connections.
 type host struct {
 	*minio.Core
+	// disputed says that it and another have disagreed about a new object, and none has confirmed a write of its own since.
+	disputed atomic.Bool
 
 	mu        sync.Mutex
 	health    health
 	nextTrial time.Time
 	answered  time.Time
+	// fellSilent is when its health last became silent.
+	fellSilent time.Time
 }
 
 func (h *host) setHealth(now health) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if now == silent && h.health != silent {
+		h.fellSilent = time.Now()
+	}
 	h.health, h.nextTrial = now, time.Now().Add(trialEvery)
 	if now != silent {
 		h.answered = time.Now()
@@ -47,6 +55,13 @@ func (h *host) answeredSince(t time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.answered.After(t)
+}
+
+// silentFor reports whether the host is silent, and has been for at least so long.
+func (h *host) silentFor(least time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.health == silent && time.Since(h.fellSilent) >= least
 }
 
 // takeTrial reports whether the host's trial is due, to one caller.

@@ -52,7 +52,12 @@ func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, d
 	defer u.body.end()
 	name, err := try(ctx, s.hosts, putHedgeDelay(ctx, u.size), func(a *attempt) (string, error) {
 		name := NewName(cluster, kind, begun)
-		return name, s.send(a, name, u)
+		err := s.write(a, name, u)
+		if err != nil && a.disputed.Load() {
+			// No collector lists the wrong bucket. If this fails, the write's own error still says more.
+			_ = a.RemoveObject(a.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+		}
+		return name, err
 	})
 	return name, describe("put a", kind, err)
 }
@@ -75,7 +80,7 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 		if stored {
 			return struct{}{}, nil
 		}
-		err := s.send(a, name, u)
+		err := s.write(a, name, u)
 		stored = err == nil
 		return struct{}{}, err
 	})
@@ -101,6 +106,14 @@ func newUpload(ctx context.Context, data []byte) (*upload, error) {
 		body: &loan{data: data}, size: int64(len(data)),
 		sha256: hex.EncodeToString(signed.Sum(nil)), md5: etag.Sum(nil), checksum: formatChecksum(sum.Sum64()),
 	}, err
+}
+
+// write is one attempt to store an object where every endpoint finds it.
+func (s *s3Store) write(a *attempt, name string, u *upload) error {
+	if err := s.send(a, name, u); err != nil {
+		return err
+	}
+	return s.checkOthersHave(a, name)
 }
 
 // send makes one PUT. The server checks the signed SHA-256, and a bucket with Object Lock demands the MD5.

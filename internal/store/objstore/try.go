@@ -101,12 +101,15 @@ func try[T any](ctx context.Context, h *hosts, hedgeDelay time.Duration, do func
 		value, err := (&round[T]{hosts: h, hedgeDelay: hedgeDelay, do: do}).run(ctx)
 		tried++
 		again := tried < rounds || isThrottled(err) && time.Since(began) < throttledFor
-		if err == nil || again && !IsDamage(err) && !errors.Is(err, ErrRange) {
+		if err == nil || again && !IsDamage(err) && !isFinal(err) {
 			return value, err
 		}
 		return value, backoff.Permanent(err)
 	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0))
 }
+
+// isFinal reports the failures that no other host would mend.
+func isFinal(err error) bool { return errors.Is(err, ErrRange) || errors.Is(err, errOtherBucket) }
 
 // round asks each host at most once.
 type round[T any] struct {
@@ -131,7 +134,7 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 	policy := hedge.Policy{
 		Peers: len(r.ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.hedgeDelay, MayHedge: r.mayHedge,
 		Limit: time.Hour, // Each attempt has a limit of its own.
-		Final: func(err error) bool { return errors.Is(err, ErrRange) },
+		Final: isFinal,
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
 		value, err := r.ask(ctx, r.ordered[i])
@@ -139,7 +142,7 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 		return value, err
 	})
 	switch {
-	case err == nil || errors.Is(err, ErrRange):
+	case err == nil || isFinal(err):
 		return value, err
 	case ctx.Err() != nil:
 		return value, ctx.Err()
@@ -187,7 +190,7 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 		shown = quick
 	}
 	switch {
-	case err == nil || errors.Is(err, ErrRange):
+	case err == nil || isFinal(err):
 		h.setHealth(shown)
 		return value, err
 	case isAbsent(err):

@@ -1,0 +1,77 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// An endpoint may serve another bucket of the same name, as an old host or a stale DNS name does. Reads wouldn't show
+// that, since they go on to whichever host has the object. So each write is looked for through the other endpoints.
+// Nothing here can tell which side is right, so while they disagree, every write fails.
+
+// othersWait is how long a write waits for a first answer from the other endpoints. One that has been silent for as long counts as down.
+const othersWait = 5 * time.Second
+
+var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; correct --s3-endpoints")
+
+// checkOthersHave fails if another endpoint denies an object that an attempt has just stored. A write needs
+// no other to be up, unless its host was in a dispute that no answer has settled since.
+func (s *s3Store) checkOthersHave(a *attempt, name string) error {
+	others := s.hosts.witnessesOf(a.host)
+	if len(others) == 0 {
+		return nil
+	}
+	a.extend(othersWait)
+	ctx, cancel := context.WithTimeout(a.ctx, othersWait)
+	defer cancel()
+	type answer struct {
+		from *host
+		err  error
+	}
+	answers := make(chan answer, len(others))
+	look := &round[struct{}]{hosts: s.hosts, hedgeDelay: usualHedgeDelay, do: func(other *attempt) (struct{}, error) {
+		return struct{}{}, s.checkEmptyRange(other, name, 0, 0)
+	}}
+	for _, other := range others {
+		go func() {
+			_, err := look.ask(ctx, other)
+			answers <- answer{other, err}
+		}()
+	}
+	confirmed := false
+	for range others {
+		answer := <-answers
+		if errors.Is(answer.err, ErrNotFound) {
+			a.disputed.Store(true)
+			answer.from.disputed.Store(true)
+			return fmt.Errorf("%s lacks what %s has just stored: %w", answer.from.EndpointURL().Host, a.EndpointURL().Host, errOtherBucket)
+		}
+		if answer.err == nil && !confirmed {
+			confirmed = true
+			defer time.AfterFunc(usualHedgeDelay, cancel).Stop() // One paused host must not hold up the write for long.
+		}
+	}
+	if confirmed {
+		a.disputed.Store(false)
+	}
+	if a.disputed.Load() {
+		return errors.New("no other endpoint answers, and the last that did served another bucket; correct --s3-endpoints")
+	}
+	return a.ctx.Err()
+}
+
+// witnessesOf returns the other endpoints that are worth asking.
+func (h *hosts) witnessesOf(writer *host) []*host {
+	others := slices.DeleteFunc(slices.Clone(h.list), func(other *host) bool { return *other.EndpointURL() == *writer.EndpointURL() })
+	if writer.disputed.Load() {
+		return others
+	}
+	answering := slices.DeleteFunc(slices.Clone(others), func(other *host) bool { return other.silentFor(0) && !other.disputed.Load() })
+	if len(answering) > 0 {
+		return answering
+	}
+	return slices.DeleteFunc(others, func(other *host) bool { return other.silentFor(othersWait) })
+}

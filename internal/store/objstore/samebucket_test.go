@@ -1,0 +1,97 @@
+package objstore_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/stretchr/testify/require"
+)
+
+// misdirect makes some hosts serve one other bucket of the same name.
+func misdirect(t *testing.T, hosts ...*fakeHost) {
+	other := s3mem.New()
+	require.NoError(t, other.CreateBucket("bucket"))
+	serve := gofakes3.New(other).Server().ServeHTTP
+	for _, host := range hosts {
+		host.fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, _ http.HandlerFunc) { serve(w, r) })))
+	}
+}
+
+// requireNoWriteGoesAstray lets a write fail only with the reason.
+func (s *fakeS3) requireNoWriteGoesAstray(t *testing.T, writes int) {
+	t.Helper()
+	check := func(name string, err error) {
+		if err != nil {
+			require.ErrorContains(t, err, "don't all serve the same bucket")
+			return
+		}
+		_, err = s.backend.HeadObject("bucket", name)
+		require.NoError(t, err, "a write was answered, and isn't in the bucket")
+	}
+	for i := range writes {
+		check(s.store.Put(t.Context(), "c", "test", 1, []byte("content")))
+		name := fmt.Sprint("copied", i)
+		check(name, s.store.PutAs(t.Context(), name, []byte("content")))
+	}
+}
+
+func TestNoWriteGoesToAnEndpointThatServesAnotherBucket(t *testing.T) {
+	t.Parallel()
+	for _, hosts := range []int{2, 3, 6} {
+		for _, when := range []string{"from the start", "later"} {
+			t.Run(fmt.Sprintf("one of %d, %s", hosts, when), func(t *testing.T) {
+				t.Parallel()
+				s := newFakeS3(t, hosts)
+				if when == "later" {
+					put(t, s.store, "c", []byte("content"))
+				}
+				misdirect(t, s.hosts[0])
+				s.requireNoWriteGoesAstray(t, 20)
+
+				for _, host := range s.hosts {
+					host.fault.Store(nil)
+				}
+				put(t, s.store, "c", []byte("content"))
+			})
+		}
+	}
+}
+
+func TestTwoEndpointsThatServeAnotherBucketDoNotOutvoteTheThird(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 3)
+	misdirect(t, s.hosts[:2]...)
+	s.hosts[2].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		if r.Method == http.MethodPut {
+			readFaults["failing"](w, r, healthy)
+			return
+		}
+		healthy(w, r)
+	})))
+	// The third isn't waited for if it is late, or has just failed.
+	require.Eventually(t, func() bool {
+		_, _ = s.store.Get(t.Context(), "absent", 0, -1) // Every host answers this.
+		_, err := s.store.Put(t.Context(), "c", "test", 1, []byte("content"))
+		return err != nil && strings.Contains(err.Error(), "don't all serve the same bucket")
+	}, time.Minute, time.Millisecond)
+}
+
+func TestAWrongEndpointTakesNoWriteWhileTheRightOneIsSlowOrHasGoneDown(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 2)
+	misdirect(t, s.hosts[0])
+	s.hosts[1].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		time.Sleep(300 * time.Millisecond)
+		healthy(w, r)
+	})))
+	s.requireNoWriteGoesAstray(t, 1)
+
+	s.hosts[1].fault.Store(new(readFaults["failing"]))
+	_, err := s.store.Put(t.Context(), "c", "test", 1, []byte("content"))
+	require.Error(t, err)
+}
