@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStoredLongPathsOfVersion4Open(t *testing.T) {
+	const stored = "testdata/v4-long"
+	w := withLongPaths(t)
+	if *writeFixture {
+		require.NoError(t, os.CopyFS(stored, os.DirFS(w.checkpoint(w.shards[0]))))
+	}
+	fileOf(t, stored, "*.long")
+	w.openStored(stored)
+	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
+	for _, source := range []string{"alpha", "beta", "path:/f000[78]/"} {
+		w.check(all(w.now(source)), admin)
+	}
+	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:f0008", member(1)))
+}
