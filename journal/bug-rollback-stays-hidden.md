@@ -25,7 +25,10 @@ A tester of the store's fixes found two faults in that. Such a process objected 
 
 **What can't be told.** If each process that is up within those 3 seconds has an old or an empty disk too, then every disk in the running cluster is an old copy. That passes for a restart, until a newer one is back.
 With no shard process up, a revoked push token can push again, and no fix for that is possible. The cluster that was only restarted must take that same push, which is promised to need no shard, and the two clusters can't be told apart.
-Such a token can read nothing. Its pushes stay after the recovery.
+Such a token can read nothing. Its pushes stay after the recovery. `TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush` is marked as a known bug.
+
+That argument was checked again, for ways round it. The revocation is then on no running process's disk: gateways have none, and one that outlives the rollback need not be the one that is called.
+The push could be acknowledged and held back until a shard process has spoken. But shards learn of no tokens, so after an objection nobody can say which were revoked, and dropping all such pushes would lose acknowledged ones of good tokens.
 
 **Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rolledBack is a fleet that runs on old copies of etcd, the catalog's disk and the store. Its shard process is
@@ -22,6 +23,7 @@ type rolledBack struct {
 	*movable
 	catalog, shard *harness.Member
 	revoked        *contract.Client
+	revokedPusher  *contract.Client
 	lost           float64
 	// oldNote is where the shard process had noted that the log was, before the revocation.
 	oldNote []byte
@@ -33,19 +35,23 @@ func rollBack(t *testing.T) *rolledBack {
 	etcd, oldStore := r.Members(harness.Etcd)[0], filepath.Join(t.TempDir(), "store")
 	push(t, r.admin, "o/a", "kept")
 	r.revoked = as(t, r.admin, "ada")
+	pushToken, err := r.admin.NewToken(t.Context(), "hook", 3600, "o")
+	require.NoError(t, err)
+	r.revokedPusher = r.admin.As(pushToken)
 	each([]*harness.Member{r.shard, r.catalog, etcd}, (*harness.Member).Stop)
 	oldDisks := map[string]string{r.store: oldStore, r.catalog.Dir: filepath.Join(t.TempDir(), "catalog"), etcd.Dir: filepath.Join(t.TempDir(), "etcd")}
 	for dir, old := range oldDisks {
 		harness.ReplaceDir(t, old, dir)
 	}
-	var err error
 	r.oldNote, err = os.ReadFile(r.notePath())
 	require.NoError(t, err)
 
 	r.StartAll()
 	r.AwaitHealthy()
-	_, err = r.admin.JSON(t.Context(), http.MethodDelete, "/api/v1/tokens", api.Token{Token: r.revoked.Token})
-	require.NoError(t, err)
+	for _, token := range []string{r.revoked.Token, pushToken} {
+		_, err = r.admin.JSON(t.Context(), http.MethodDelete, "/api/v1/tokens", api.Token{Token: token})
+		require.NoError(t, err)
+	}
 	push(t, r.admin, "o/a", "lost")
 	r.shard.Stop()
 	r.lost, err = r.catalog.Metric(t.Context(), `spur_catalog_epoch{mark="head"}`)
@@ -110,4 +116,18 @@ func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
 		})
 		r.requireStopsOnceTheShardIsBack()
 	})
+}
+
+func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "after a rollback of etcd, the store and the catalogs, a revoked push token can push until a shard process is back")
+	r := rollBack(t)
+	byAdmin, byRevoked := commitOf("o/b", "allowed"), commitOf("o/c", "revoked")
+	byAdmin.Wait, byRevoked.Wait = false, false
+	harness.Eventually(t, "the cluster to take pushes", func(ctx context.Context) error {
+		_, err := r.admin.Push(ctx, byAdmin)
+		return err
+	})
+	_, err := r.revokedPusher.Push(t.Context(), byRevoked)
+	require.Error(t, err, "the revoked token has pushed")
 }
