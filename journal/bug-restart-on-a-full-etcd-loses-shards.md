@@ -8,6 +8,4 @@
 
 **Tests.** `TestProcessesThatRestartWhileEtcdIsFullServeAgain` and `TestWhileEtcdIsFullAShardProcessFindsTheGateways…`.
 
-**Cost.** None while etcd has room. While it is full, gateways may report to different catalogs. The status then counts too few shards, and a new gateway takes up to 2 minutes to be ready.
-
-**Still open.** A catalog that stands in does none of a leader's upkeep. So the status lacks the backup, as a tester of this fix saw, and by reading an export's pin may be lost. No fix was tried. `TestWhileEtcdIsFullTheStatusHasTheLastBackup` is marked as a known bug; the count of shards and the export have no test.
+**Cost.** None while etcd has room. [The status and exports](bug-full-etcd-spoils-the-status-and-exports.md) needed more.

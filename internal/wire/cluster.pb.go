@@ -3003,8 +3003,10 @@ func (x *Reports) GetFeeder() string {
 
 // Feeders lists the gateways that the leader has lately heard from, sorted.
 type Feeders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The log is full, so every catalog stands in for the leader, and needs the reports.
+	StandingIn    bool `protobuf:"varint,2,opt,name=standing_in,json=standingIn,proto3" json:"standing_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3044,6 +3046,13 @@ func (x *Feeders) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Feeders) GetStandingIn() bool {
+	if x != nil {
+		return x.StandingIn
+	}
+	return false
 }
 
 type NodeReport struct {
@@ -4228,9 +4237,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"G\n" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
-	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"'\n" +
+	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"H\n" +
 	"\aFeeders\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb5\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
+	"\vstanding_in\x18\x02 \x01(\bR\n" +
+	"standingIn\"\xb5\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +

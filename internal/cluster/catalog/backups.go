@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/archive"
 )
 
@@ -17,17 +18,18 @@ var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "spur_catalog_last_backup_timestamp_seconds", Help: "On a catalog that has led, the moment that the newest backup holds. 0 if there is none.",
 })
 
-// watchBackups looks for receipts as soon as this replica leads, and then now and again.
+// watchBackups looks for receipts as soon as this replica gives the status, and then now and again.
 func (r *replica) watchBackups() {
 	var term uint64
 	var due time.Time
-	r.every(renewalCheck, "collect", func(ctx context.Context) error {
-		if term == r.termStart.Load() && time.Now().Before(due) {
-			return nil
+	for wait.Sleep(r.ctx, renewalCheck) {
+		givesStatus := r.leads() || r.standsIn()
+		if !givesStatus || term == r.termStart.Load() && time.Now().Before(due) {
+			continue
 		}
 		term, due = r.termStart.Load(), time.Now().Add(min(receiptsEvery, r.CheckpointEvery))
-		return r.readReceipts(ctx)
-	})
+		noteFailure(r.ctx, "collect", r.readReceipts(r.ctx))
+	}
 }
 
 // readReceipts notes the newest backup's time, and deletes the receipts of older ones.

@@ -137,6 +137,8 @@ func (r *replica) noteFull() {
 	r.foundFull = now
 }
 
+func (r *replica) standsIn() bool { return r.standIn(func(*leader.Leader) {}) }
+
 // standIn runs f with the leader's memory if etcd is full, and reports whether it did.
 func (r *replica) standIn(f func(*leader.Leader)) bool {
 	r.mu.Lock()

@@ -16,7 +16,6 @@ import (
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const smallQuota = 8 << 20
@@ -102,8 +101,6 @@ func TestWhileEtcdIsFullAShardProcessFindsTheGatewaysThoughNoCatalogLeads(t *tes
 }
 
 func TestWhileEtcdIsFullTheStatusHasTheLastBackup(t *testing.T) {
-	knownbug.Expect(t, "while etcd is wholly full, a catalog that has restarted leaves the backup out of the status")
-	var lastBackup int64
 	run(t, 1, func(t *testing.T, c *cluster) {
 		before, err := c.Status(t.Context(), &wire.Empty{})
 		require.NoError(t, err)
@@ -114,7 +111,53 @@ func TestWhileEtcdIsFullTheStatusHasTheLastBackup(t *testing.T) {
 		time.Sleep(2 * receiptsEvery)
 		status, err := c.Status(t.Context(), &wire.Empty{})
 		require.NoError(t, err)
-		lastBackup = status.LastBackup
+		require.NotZero(t, status.LastBackup)
 	})
-	require.NotZero(t, lastBackup)
+}
+
+func TestWhileEtcdIsFullEveryCatalogCountsTheShardsThatServe(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		c.logFull.Store(true)
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = c.Report(t.Context(), &wire.Reports{Feeder: "gateway"}) // None stands in at first.
+		}
+		for _, m := range c.members {
+			status, err := m.server.Load().Status(t.Context(), &wire.Empty{})
+			require.NoError(t, err)
+			require.EqualValues(t, 4, status.Serving)
+		}
+	})
+}
+
+func TestAnExportOutlastsAFullEtcd(t *testing.T) {
+	for _, told := range []string{"the leader", "a catalog that stands in"} {
+		t.Run("it renews its pin with "+told, func(t *testing.T) {
+			run(t, 3, func(t *testing.T, c *cluster) {
+				c.report()
+				c.push("o/a", "1")
+				leads, follows := c.roles()
+				pin := &wire.PinRequest{Snapshot: c.begin(admin, 0).View.ContentEpoch, Linger: true}
+				renew := func(with *member, times int) {
+					for range times {
+						_, _ = with.server.Load().Pin(t.Context(), pin) // None stands in at first.
+						time.Sleep(time.Second)
+					}
+				}
+				renew(leads, 2)
+				c.push("o/a", "2")
+				c.logFull.Store(true)
+				renew(map[string]*member{"the leader": leads, "a catalog that stands in": follows}[told], 60)
+
+				c.logFull.Store(false)
+				time.Sleep(snapshotAge - time.Second)
+				c.begin(admin, pin.Snapshot)
+				time.Sleep(time.Minute)
+				_, err := c.Begin(t.Context(), &wire.BeginRequest{Credentials: admin, Query: "needle", Snapshot: pin.Snapshot})
+				require.True(t, api.HasCode(err, api.CodeSnapshotExpired), err)
+			})
+		})
+	}
 }

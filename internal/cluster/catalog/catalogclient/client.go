@@ -206,7 +206,21 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
 	feeders, err := askLeader(ctx, c, wire.CatalogClient.Report, req)
 	c.reportFailed.Store(err != nil)
+	if feeders.GetStandingIn() {
+		c.reportToAll(context.WithoutCancel(ctx), req)
+	}
 	return feeders, err
+}
+
+// reportToAll waits for no answer, since a catalog that is paused must not hold up the next report.
+func (c *Client) reportToAll(ctx context.Context, req *wire.Reports) {
+	for _, replica := range c.replicas {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, leaderHedge)
+			defer cancel()
+			_, _ = replica.Report(ctx, req) // The next one says all that it did.
+		}()
+	}
 }
 
 // RepairTree has a repository's tree checked, and rebuilt from the shards if it is bad. It

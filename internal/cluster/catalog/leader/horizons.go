@@ -53,7 +53,7 @@ func (l *Leader) noteExports(now time.Time, snapshots []uint64) {
 func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 	batch.ExportPins, l.unlogged = l.unlogged, nil
 	// Other pins live only in the leader's memory, so a new one first waits for their renewal.
-	if now.Sub(l.since) < 2*PinRenewal {
+	if now.Sub(l.since) < 2*PinRenewal || l.standsStill(now) {
 		return
 	}
 	batch.SnapshotHorizon = min(l.markBefore(now, l.config.SnapshotAge).visible, l.furthestStep())
@@ -71,6 +71,19 @@ func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 		if p.objects != 0 {
 			batch.ObjectHorizon = min(batch.ObjectHorizon, p.objects)
 		}
+	}
+}
+
+// standsStill reports whether the log has had no entry for longer than an election takes, as when etcd is full.
+func (l *Leader) standsStill(now time.Time) bool {
+	return len(l.marks) > 0 && now.Sub(l.marks[len(l.marks)-1].at) > pinLife
+}
+
+// renewExports is for a log that has stood still. Any export may have gone on meanwhile, with no way to log its pin.
+func (l *Leader) renewExports(now time.Time) {
+	for snapshot := range l.exports {
+		l.exports[snapshot] = now
+		l.pins[pin{snapshot: snapshot, linger: true}] = now
 	}
 }
 

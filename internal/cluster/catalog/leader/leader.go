@@ -65,11 +65,16 @@ type mark struct {
 const markEvery = 100 * time.Millisecond
 
 // New returns a Leader that has yet to take office.
-func New(config Config) *Leader { return &Leader{config: config, exports: map[uint64]time.Time{}} }
+func New(config Config) *Leader {
+	return &Leader{config: config, exports: map[uint64]time.Time{}, pins: map[pin]time.Time{}}
+}
 
 // Observe notes an applied entry. Followers call it too, so that a change of
 // leader neither holds the horizons back nor loses an export's snapshot.
 func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
+	if l.standsStill(now) {
+		l.renewExports(now)
+	}
 	if n := len(l.marks); n == 0 || now.Sub(l.marks[n-1].at) >= markEvery {
 		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
 	}
