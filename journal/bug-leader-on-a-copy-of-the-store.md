@@ -29,11 +29,8 @@ At first the marker was checked only after a push's objects. A tester of the who
 | A folder's device and inode | Devices differ between the hosts of one share, a restore reuses inodes, and S3 has neither |
 
 **What can't be told.** A lone leader whose store is swapped for a copy that lacks nothing has seen just what a move looks like, and goes on. Every acknowledged push is then in the copy, and the old store is refused.
-A snapshot of the whole disk keeps the ctimes. Every call then gives what the real store would after losing its newest objects, so the earlier rule is all that is left: the archive must reach the snapshot horizon.
+A snapshot of the whole disk keeps the ctimes. Every call then gives what the real store would after losing its newest objects, which [has its own page](bug-snapshot-passes-for-the-store.md).
 The same holds for a copy that has lost both objects of the marker. Only a copy's newest objects and the bundles of pending pushes are looked for. All would take a listing of the whole store, and an object that the original had lost too would forbid the move. Shards can store the rest again. So the manual says to finish a copy after the cluster has stopped.
-
-**Still open.** So a leader that is given a fresh snapshot takes pushes into it. Followers on the real store could tell, but only by the votes above. A leader could also watch its folder's device, which does nothing for S3 or after a restart. Neither was built.
-`TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay` is marked as a known bug.
 
 **Tests.** `TestALeaderWhoseStoreIsSwappedForACopyGivesWay`, `TestACatalogOnACopyOfTheStoreDoesNotLeadAlone`, `TestNoPushGoesIntoWhatHasJustTakenThePlaceOfTheLeadersStore`, `TestALoneLeaderGoesOnWithACopyOnlyIfThatLacksNothing`,
 `TestAnOldCopyUnderALoneLeader…`, `TestACopyOfAnAdoptedStore…`, `TestAMarkerThatIsDamaged…`, `TestACopyThatFailsForAMoment…`, `TestACopyWithTheWholeArchive…`, `TestNoPushGoesIntoAWrongStore…`, `TestACheckpointThatWentPartly…`, `TestAStoreThatKeepsNoTimes…` and `TestAStoreIsMoved`.

@@ -11,5 +11,8 @@ const CodeOtherStore = "other_store"
 // CodeNotStored says that the leader's store lacks an object that the caller has just stored. No caller of the API sees it.
 const CodeNotStored = "not_stored"
 
+// CodeSlowStore says that the leader's store has taken all of a call's time. No caller of the API sees it.
+const CodeSlowStore = "slow_store"
+
 // LeaderSeparator follows the address in the name of a catalog, as in Batch.Leader.
 const LeaderSeparator = "#"

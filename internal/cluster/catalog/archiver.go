@@ -42,6 +42,7 @@ type archiver struct {
 	unlogged atomic.Pointer[string]
 	// current is the last term in which its store was found not to be left behind.
 	current atomic.Uint64
+	seen    newestSeen
 
 	// The fields below are used by one goroutine at a time. They belong to one term as leader, and
 	// term is its first epoch.
@@ -169,6 +170,7 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	} else if len(anchor) > 0 && (anchor[0].Id != a.anchorID || a.anchorCopies < 2) {
 		tail.Anchor = anchor
 	}
+	pushed := a.seen.pushed.Load()
 	name, err := archive.Write(ctx, r.Store, kind, archive.WriterOf(r.name), tail)
 	if err != nil {
 		return err
@@ -177,6 +179,8 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 		a.term = 0 // Nothing more goes to this store until it has been judged and marked again.
 		return err
 	}
+	a.seen.archived.Store(&[]string{name})
+	a.seen.pushed.CompareAndSwap(pushed, nil)
 	a.unlogged.Store(&name)
 	a.noteStored(tail, fresh)
 	return nil
@@ -211,6 +215,7 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	}
 	// Pushes then needn't wait for the listings, which may take seconds.
 	if meta := r.state.Meta(); meta.Archived != "" && r.checkCurrent(ctx, meta) == nil {
+		a.seen.archived.Store(&[]string{meta.Archived})
 		a.current.Store(term)
 		r.applied.Fire()
 	}
@@ -218,7 +223,13 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	if err != nil && !onlyStopsDeletes(err) {
 		return err
 	}
-	if err := r.markStore(ctx, term, func() error { return r.checkNotLeftBehind(ctx, own, term) }); err != nil {
+	if err := r.markStore(ctx, term, func() error {
+		err := r.checkNotLeftBehind(ctx, own, term)
+		if err == nil {
+			a.seen.forget() // What it lacks of those is lost, and the new marker is newer than all that it has.
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	a.current.Store(term)

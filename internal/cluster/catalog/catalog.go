@@ -256,6 +256,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leader.TakeOffice(now)
 		r.ailment.beginTerm(now)
 		r.archiver.unlogged.Store(nil)
+		r.archiver.seen.forget()
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)

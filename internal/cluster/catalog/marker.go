@@ -40,11 +40,14 @@ func (r *replica) proveStore(ctx context.Context) error {
 	return r.checkNotSwapped(ctx, r.ownMarker())
 }
 
-// checkNotSwapped is for a marker that was stored in this leader's store. If a copy has taken
-// the place of that, the replica starts again, which ends its term.
+// checkNotSwapped is for a marker that was stored in this leader's store. If a copy or a snapshot
+// may have taken the place of that, the replica starts again, which ends its term.
 func (r *replica) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
+	hasNewest := make(chan error, 1)
+	go func() { hasNewest <- r.archiver.seen.check(ctx, r.Store) }()
 	err := r.checkOriginal(ctx, marker)
-	if errors.Is(err, archive.ErrCopy) {
+	err = cmp.Or(err, <-hasNewest)
+	if errors.Is(err, archive.ErrCopy) || errors.Is(err, errLacksNewest) {
 		r.fail(err)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +19,14 @@ import (
 // A fresh copy of the store has the marker, so a marker can't show that an upload reached the cluster's store.
 // So the leader looks for each object in its own store before the log names it, and makes sure that this store is still the cluster's.
 
-// findsAtOnce lets the largest push or checkpoint pass in a second or two.
-const findsAtOnce = 32
+const (
+	// findsAtOnce lets the largest push or checkpoint pass in a second or two.
+	findsAtOnce = 32
+	// findTime is just under what a caller gives the catalogs, so that it hears what they were waiting for.
+	findTime = 14 * time.Second
+)
+
+var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader couldn't check in %v that it has what was stored", findTime)
 
 // FindObject implements wire.CatalogServer.
 func (s *Server) FindObject(ctx context.Context, req *wire.ObjectName) (*wire.Empty, error) {
@@ -35,7 +42,13 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	if cmd.Store == nil {
 		return nil
 	}
-	return r.findNewObjects(ctx, cmd)
+	finding, cancel := context.WithTimeoutCause(ctx, findTime, errSlowStore)
+	defer cancel()
+	err := r.findNewObjects(finding, cmd)
+	if err != nil && errors.Is(context.Cause(finding), errSlowStore) {
+		return errSlowStore
+	}
+	return err
 }
 
 func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
@@ -46,7 +59,13 @@ func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
 	}); err != nil || len(objects) == 0 {
 		return err
 	}
-	return r.find(ctx, objects)
+	if err := r.find(ctx, objects); err != nil {
+		return err
+	}
+	if last := lastObjects(cmd.GetAccept(), objects); len(last) > 0 {
+		r.archiver.seen.pushed.Store(&last)
+	}
+	return nil
 }
 
 // find first waits until the leader's own store has been checked in this term.
@@ -70,7 +89,8 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 // findInOwnStore checks the marker before and after, since another store may take the place of the leader's, or give it back, at any moment.
 func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
 	marker := cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker)
-	if err := r.checkNotSwapped(ctx, marker); err != nil {
+	// The check before may be one that is under way. The one after must begin once the objects have been found.
+	if err := r.askStore(ctx, "not swapped", func() error { return r.checkNotSwapped(r.ctx, marker) }); err != nil {
 		return err
 	}
 	lookup := r.findAll(ctx, objects)

@@ -16,7 +16,6 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -127,20 +126,6 @@ func TestALeaderWhoseStoreIsSwappedForACopyGivesWay(t *testing.T) {
 		leads.remounted.Store(copied)
 		time.Sleep(3 * electionAfter)
 		assert.Error(t, c.pushInto(copied, "o/astray"))
-		assert.NoError(t, c.pushInto(c.store, "o/next"))
-	})
-}
-
-func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
-	knownbug.Expect(t, "a fresh snapshot of the store's disk, or a replica that keeps its times, passes for the store")
-	run(t, 3, func(t *testing.T, c *cluster) {
-		c.report()
-		leads, _ := c.roles()
-		snapshot := c.store.Snapshot()
-		require.NoError(t, c.pushInto(c.store, "o/acknowledged"))
-		leads.remounted.Store(snapshot)
-		time.Sleep(3 * electionAfter)
-		assert.Error(t, c.pushInto(snapshot, "o/astray"))
 		assert.NoError(t, c.pushInto(c.store, "o/next"))
 	})
 }
@@ -381,23 +366,32 @@ func TestALeaderIsElectedWhileTheStoreIsDownForAll(t *testing.T) {
 	})
 }
 
+// A store that has lost all three kinds is a snapshot in every byte: see TestASnapshotThatLacksAPush….
 func TestObjectsThatAreLostWithTheLeaderStopNoCatalog(t *testing.T) {
-	run(t, 2, func(t *testing.T, c *cluster) {
-		c.report()
-		time.Sleep(3 * snapshotAge)
-		leads, _ := c.roles()
-		before := c.store.Names()
-		time.Sleep(2 * archiveEvery)
-		require.NoError(t, c.pushInto(c.store, "o/a"))
-		leads.pause(true)
-		defer leads.pause(false)
-		for _, name := range c.store.Names() {
-			if !slices.Contains(before, name) {
-				require.NoError(t, c.store.Delete(t.Context(), name))
-			}
-		}
-		require.NoError(t, c.pushInto(c.store, "o/b"))
-	})
+	for _, spared := range []string{"the push's bundle", "the push's tree", "the archive's newest object but one"} {
+		t.Run("all of the last seconds but "+spared, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, c *cluster) {
+				c.report()
+				time.Sleep(3 * snapshotAge)
+				leads, _ := c.roles()
+				before := c.store.Names()
+				time.Sleep(2 * archiveEvery)
+				bundle, tree := c.upload(c.store, "bundle"), c.upload(c.store, "tree")
+				require.NoError(t, c.submitFrom(c.store, acceptOf("o/a", bundle, &wire.Run{Object: tree})))
+				leads.pause(true)
+				defer leads.pause(false)
+				listing, err := archive.List(t.Context(), c.store)
+				require.NoError(t, err)
+				kept := map[string]string{"the push's bundle": bundle, "the push's tree": tree, "the archive's newest object but one": listing[len(listing)-2].Name}[spared]
+				for _, name := range c.store.Names() {
+					if name != kept && !slices.Contains(before, name) {
+						require.NoError(t, c.store.Delete(t.Context(), name))
+					}
+				}
+				require.NoError(t, c.pushInto(c.store, "o/b"))
+			})
+		})
+	}
 }
 
 func TestPushesGoOnWhenOnlyTheLeaderIsCutOffFromTheStore(t *testing.T) {
@@ -479,4 +473,22 @@ func requireRefusesItsStore(t *testing.T, only *member) {
 	only.start()
 	time.Sleep(3 * unfitElectionAfter)
 	require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
+}
+
+func TestAPushThatASlowStoreHoldsUpIsToldSo(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		bundle := c.upload(c.store, "bundle")
+		for _, m := range c.members {
+			m.afterGet.Store(new(func(name string) {
+				if name == bundle {
+					time.Sleep(2 * findTime)
+				}
+			}))
+		}
+		err := c.submitFrom(c.store, acceptOf("o/a", bundle))
+		require.True(t, api.HasCode(err, api.CodeUnavailable), err)
+		require.ErrorContains(t, err, "the object store is too slow")
+		time.Sleep(2 * findTime)
+	})
 }

@@ -110,6 +110,9 @@ func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command)
 			p.last.CompareAndSwap(last, &proof{marker: last.marker})
 			return nil, api.Errorf(api.CodeUnavailable, "Give every process the same --store, and no copy of it.", "this object store isn't the cluster's: %v", err)
 		}
+		if api.HasCode(err, wire.CodeSlowStore) {
+			return nil, api.Errorf(api.CodeUnavailable, "Try again later.", "%v", err)
+		}
 		if !api.HasCode(err, wire.CodeOtherStore) {
 			return result, err
 		}

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/test/knownbug"
+)
+
+// snapshotBeforePush returns a snapshot of the store's disk that has the given age, and lacks a push.
+func (c *cluster) snapshotBeforePush(age time.Duration) *memstore.Store {
+	c.report()
+	time.Sleep(2 * archiveEvery)
+	snapshot := c.store.Snapshot()
+	require.NoError(c.t, c.pushInto(c.store, "o/acknowledged"))
+	time.Sleep(age)
+	return snapshot
+}
+
+// youngAge is time for two objects of the archive to be logged, and less than snapshotAge.
+const youngAge = 2*archiveEvery + 2*heartbeat
+
+func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
+	for name, c := range map[string]struct{ age, pushAfter time.Duration }{
+		"just made":                          {0, 3 * electionAfter},
+		"just made, and pushed to at once":   {0, 0},
+		"seconds old":                        {youngAge, 3 * electionAfter},
+		"seconds old, and pushed to at once": {youngAge, 0},
+	} {
+		age, pushAfter := c.age, c.pushAfter
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, func(t *testing.T, c *cluster) {
+				snapshot := c.snapshotBeforePush(age)
+				leads, _ := c.roles()
+				leads.remounted.Store(snapshot)
+				time.Sleep(pushAfter)
+				assert.Error(t, c.pushInto(snapshot, "o/astray"))
+				assert.NoError(t, c.pushInto(c.store, "o/next"))
+			})
+		})
+	}
+}
+
+func TestACatalogOnASnapshotThatLacksOnlyTheLastPushLeavesTheLeadToAnother(t *testing.T) {
+	for range 10 { // Which of two followers stands first is random.
+		run(t, 3, func(t *testing.T, c *cluster) {
+			snapshot := c.snapshotBeforePush(0)
+			leads, follows := c.roles()
+			follows.remounted.Store(snapshot)
+			leads.pause(true)
+			defer leads.pause(false)
+			time.Sleep(3 * electionAfter)
+			require.NoError(t, c.pushInto(c.store, "o/next"))
+		})
+	}
+}
+
+func TestASnapshotThatLacksAPushStopsALoneCatalogUntilItIsAdopted(t *testing.T) {
+	for name, moveTo := range map[string]func(*member, *memstore.Store){
+		"while it leads": func(m *member, snapshot *memstore.Store) { m.remounted.Store(snapshot) },
+		"at its start": func(m *member, snapshot *memstore.Store) {
+			require.NoError(m.t, m.stop())
+			m.remounted.Store(snapshot)
+			m.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				snapshot := c.snapshotBeforePush(youngAge)
+				moveTo(c.members[0], snapshot)
+				require.Error(t, c.pushInto(snapshot, "o/astray"))
+
+				require.NoError(t, archive.Adopt(t.Context(), snapshot))
+				require.ErrorIs(t, c.restart(), errLeftBehind)
+				require.NoError(t, c.pushInto(snapshot, "o/next"))
+			})
+		})
+	}
+}
+
+func TestALoneLeaderGoesOnWithASnapshotThatLacksNoPushAndThenRefusesTheOldStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		snapshot := c.store.Snapshot()
+		time.Sleep(youngAge)
+		c.members[0].remounted.Store(snapshot)
+		require.NoError(t, c.pushInto(snapshot, "o/next"))
+		require.Error(t, c.pushInto(c.store, "o/astray"))
+	})
+}
+
+func TestALoneCatalogRefusesASnapshotThatLacksOnlyTheLastSecond(t *testing.T) {
+	knownbug.Expect(t, "a snapshot that lacks only the last two seconds passes for a store that has lost them, if no catalog has the store")
+	var astray error
+	run(t, 1, func(_ *testing.T, c *cluster) {
+		snapshot := c.snapshotBeforePush(0)
+		c.members[0].remounted.Store(snapshot)
+		astray = c.pushInto(snapshot, "o/astray")
+	})
+	require.Error(t, astray)
+}
