@@ -116,22 +116,24 @@ func (s *Server) readyz(c *call) error {
 func (s *Server) checkReady() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
-	if err != nil {
+	// A catalog that has just started answers the admin before others. So until the first success, this asks as a stranger.
+	wasReady := s.ready.Load()
+	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: wasReady}})
+	switch {
+	case err != nil && wasReady:
 		return api.Errorf(api.CodeUnavailable, "Wait, or check the catalogs and etcd.", "the catalog isn't answering")
+	case err != nil:
+		return api.Errorf(api.CodeUnavailable, "Wait, or check the catalogs and etcd, and that the catalogs reach the shard processes.",
+			"the catalog isn't answering, or has yet to hear from the shard processes")
+	case wasReady:
+		return nil
 	}
-	if !s.ready.Load() {
-		total := begun.Cluster.GetShards()
-		serving := s.serving(ctx, begun)
-		if serving < total && (serving == 0 || time.Since(s.started) < startGrace) {
-			return api.Errorf(api.CodeUnavailable, "Wait, or check the shard processes.", "%d of %d shards are serving", serving, total)
-		}
-		// A catalog that has just started answers the admin before others.
-		if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}}); err != nil {
-			return api.Errorf(api.CodeUnavailable, "Wait, or check that the catalogs reach the shard processes.", "the catalog has yet to hear from the shard processes")
-		}
-		s.ready.Store(true)
+	total := begun.Cluster.GetShards()
+	serving := s.serving(ctx, begun)
+	if serving < total && (serving == 0 || time.Since(s.started) < startGrace) {
+		return api.Errorf(api.CodeUnavailable, "Wait, or check the shard processes.", "%d of %d shards are serving", serving, total)
 	}
+	s.ready.Store(true)
 	return nil
 }
 
