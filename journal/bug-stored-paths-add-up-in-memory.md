@@ -34,3 +34,5 @@ A search isn't charged for reading long paths from disk, though its deadline hol
 Refusing pushes by the room that shard processes report would need room to be reserved for those in flight, and would let one pusher have everyone's pushes refused. That wasn't built.
 
 **Tests.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp`, `TestLongPathsStayOutOfARunsTables`, `TestABadLongPathIsDamage`, and a quarter of the shard's random histories. `TestTheFilesOfManyRepositoriesDoNotAddUpInMemory` is expected to fail.
+The first waits until each shard process holds less than its 384 MiB of paths. With a cache of 128 MiB, a sound one stayed at 317 to 381 MiB for three minutes, so the test could have failed by chance.
+It now has a cache of 16 MiB: a sound process held 203 to 260 MiB in three runs, and one built to keep all paths in memory never came under 384.

@@ -39,9 +39,11 @@ type stage struct {
 	light *contract.Client
 }
 
-func newStage(t *testing.T) *stage {
-	// The cache would take what the machine has spare.
-	c := harness.Up(t, "--shards", "4", "--nodes", "2", "--replicas", "2", "--cache-mib", "128")
+// newStage bounds the cache, which would take what the machine has spare.
+func newStage(t *testing.T) *stage { return newStageWithCache(t, 128) }
+
+func newStageWithCache(t *testing.T, cacheMiB int) *stage {
+	c := harness.Up(t, "--shards", "4", "--nodes", "2", "--replicas", "2", "--cache-mib", fmt.Sprint(cacheMiB))
 	s := &stage{Cluster: c, t: t}
 	s.publish("light/r", contract.File{Path: "f", Content: "haystack\n"})
 	s.light = c.Admin.As(s.token("light"))

@@ -246,17 +246,25 @@ func sendEach(t *testing.T, inputs []worstInput) {
 
 func TestTheLongPathsOfManyRepositoriesDoNotAddUp(t *testing.T) {
 	const repos = 6
-	s := newStage(t)
+	// An idle process keeps its cache and some 200 MB of garbage for minutes. Together they must be well under the paths.
+	s := newStageWithCache(t, 16)
+	// One that died and began again would hold little for a while.
+	processes := s.Processes(harness.Shard)
 	for repo := range repos {
 		push := request{line: "POST push", token: s.AdminToken, body: []string{pushHeader(repo, 1, mostLongPaths), longPaths(repo)}}
 		require.Equal(t, answered, s.send(t.Context(), clientAt(0), push))
 	}
 	harness.AwaitSettled(t, s.Admin)
+	harness.AwaitReplicated(t, s.Admin)
 	// Indexing and merging take memory for a while. What must not add up is that which stays.
-	harness.Eventually(t, "the shard process to hold less than its paths", func(context.Context) error {
-		if held := s.Processes(harness.Shard)[0].Memory(); held == 0 || held >= repos*limits.RepoOverlengthBytes {
-			return fmt.Errorf("it holds %d MB", held>>20)
-		}
-		return nil
-	})
+	for _, p := range processes {
+		harness.Eventually(t, p.Name+" to hold less than its paths", func(context.Context) error {
+			held := p.Memory()
+			require.NotZero(t, held, "%s has ended", p.Name)
+			if held >= repos*limits.RepoOverlengthBytes {
+				return fmt.Errorf("it holds %d MB", held>>20)
+			}
+			return nil
+		})
+	}
 }
