@@ -325,9 +325,11 @@ func (x *IdentifyResponse) GetOwners() []*TokenOwner {
 type TokenOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False for a token that is unknown or has ended.
-	Live          bool   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
-	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Pushes        bool   `protobuf:"varint,3,opt,name=pushes,proto3" json:"pushes,omitempty"`
+	Live   bool   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
+	User   string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Pushes bool   `protobuf:"varint,3,opt,name=pushes,proto3" json:"pushes,omitempty"`
+	// It isn't live in a log that may be an old copy, and so may lack it.
+	Unsure        bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *TokenOwner) GetUser() string {
 func (x *TokenOwner) GetPushes() bool {
 	if x != nil {
 		return x.Pushes
+	}
+	return false
+}
+
+func (x *TokenOwner) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
 	}
 	return false
 }
@@ -4013,12 +4022,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fIdentifyRequest\x12!\n" +
 	"\ftoken_hashes\x18\x01 \x03(\fR\vtokenHashes\"<\n" +
 	"\x10IdentifyResponse\x12(\n" +
-	"\x06owners\x18\x01 \x03(\v2\x10.spur.TokenOwnerR\x06owners\"L\n" +
+	"\x06owners\x18\x01 \x03(\v2\x10.spur.TokenOwnerR\x06owners\"d\n" +
 	"\n" +
 	"TokenOwner\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06pushes\x18\x03 \x01(\bR\x06pushes\"\x8b\x02\n" +
+	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x8b\x02\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +

@@ -274,6 +274,16 @@ func (m *TokenOwner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsure {
+		i--
+		if m.Unsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Pushes {
 		i--
 		if m.Pushes {
@@ -3909,6 +3919,9 @@ func (m *TokenOwner) SizeVT() (n int) {
 	if m.Pushes {
 		n += 2
 	}
+	if m.Unsure {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5821,6 +5834,26 @@ func (m *TokenOwner) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pushes = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

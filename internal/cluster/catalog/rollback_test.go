@@ -55,6 +55,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 			require.Equal(t, refused, only.refusals(newer))
 			found, err := only.server.Load().Identify(t.Context(), &wire.IdentifyRequest{TokenHashes: [][]byte{newer.TokenHash, pusher.TokenHash}})
 			require.NoError(t, err)
+			require.True(t, found.Owners[0].Unsure)
 			require.True(t, found.Owners[1].Live)
 			require.NoError(t, c.pushInto(c.store, "o/a"))
 			test(c, only)

@@ -124,7 +124,18 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 
 // Identify implements wire.CatalogServer. A log that was rolled back lacks good tokens, so only Begin may refuse one.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.IdentifyResponse, error) { return v.Identify(req, time.Now()), nil })
+	var witnessed bool
+	return readAfter(s, func(r *replica) error {
+		witnessed = r.witnessed.Load()
+		return r.catchUp(ctx)
+	}, func(v *state.View) (*wire.IdentifyResponse, error) {
+		resp := v.Identify(req, time.Now())
+		// A log that was rolled back lacks good tokens.
+		for _, owner := range resp.Owners {
+			owner.Unsure = !owner.Live && !witnessed
+		}
+		return resp, nil
+	})
 }
 
 // GetCheckpoints implements wire.CatalogServer.

@@ -143,18 +143,23 @@ func (s *Server) learnToken(c *call, route route, address string) error {
 	}
 	if !owner.Live {
 		deadline, _ := ctx.Deadline()
-		return s.refuseToken(c, address, time.Until(deadline))
+		return s.refuseToken(c, owner, address, time.Until(deadline))
 	}
 	s.cfg.Queue.Learn(c.caller, owner)
 	return nil
 }
 
-// refuseToken takes a turn, which slows a flood. It then has the catalog give the refusal,
-// which is 503 while its log may be an old copy that lacks a valid token.
-func (s *Server) refuseToken(c *call, address string, catalogTime time.Duration) error {
+// refuseToken takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
+//
+// A catalog whose log may be an old copy can't say so. The usual check then gives the refusal, from another catalog or as 503.
+func (s *Server) refuseToken(c *call, owner *wire.TokenOwner, address string, catalogTime time.Duration) error {
 	c.account = admit.RefusedTokens(address)
-	if err := s.takeTurn(c, cost.Request); err != nil {
-		return err
+	noTurn := s.takeTurn(c, cost.Request)
+	if !owner.Unsure {
+		return state.ErrNoToken()
+	}
+	if noTurn != nil {
+		return noTurn
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
 	defer cancel()

@@ -46,6 +46,11 @@ func (s *stuckCatalog) isFloods(hash []byte) bool {
 	return spared != nil && len(hash) > 0 && !slices.Contains(*spared, string(hash))
 }
 
+// Identify is sure of no token, so that the flood's come to Begin.
+func (s *stuckCatalog) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	return unconfirmedCatalog{s.Catalog}.Identify(ctx, req)
+}
+
 func (s *stuckCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	if s.isFloods(req.Credentials.GetTokenHash()) {
 		s.hold()
@@ -115,8 +120,32 @@ func TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress(t *testing.T) {
 	c.ok(valid, "GET session", "")
 }
 
+func TestAWrongTokenIsToldSoThoughItsAddressGetsNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := admit.New()
+		server := New(Config{Catalog: &slowIdentifier{}, Queue: queue, Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/session", nil)
+		request.Header.Set("Authorization", "Bearer expired")
+		flood, err := queue.Enter(t.Context(), admit.RefusedTokens(addressOf(request, nil)), admit.Need{Work: time.Second, Local: true})
+		require.NoError(t, err)
+		defer flood.Leave()
+		answer, began := httptest.NewRecorder(), time.Now()
+		server.ServeHTTP(answer, request)
+		require.Equal(t, http.StatusUnauthorized, answer.Code)
+		require.Greater(t, time.Since(began), doorPatience, "it has waited for a turn")
+	})
+}
+
 // unconfirmedCatalog has just started, and so judges no token.
 type unconfirmedCatalog struct{ Catalog }
+
+func (u unconfirmedCatalog) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	resp, err := u.Catalog.Identify(ctx, req)
+	for _, owner := range resp.GetOwners() {
+		owner.Unsure = !owner.Live
+	}
+	return resp, err
+}
 
 func (u unconfirmedCatalog) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	if len(req.Credentials.GetTokenHash()) > 0 {
@@ -223,12 +252,12 @@ func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 	})
 }
 
-// lateRefusal is slow to say that a token isn't live, and then silent.
+// lateRefusal is slow to say that it doesn't know a token, and then silent.
 type lateRefusal struct{ Catalog }
 
 func (lateRefusal) Identify(_ context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
 	time.Sleep(400 * time.Millisecond)
-	return &wire.IdentifyResponse{Owners: slices.Repeat([]*wire.TokenOwner{{}}, len(req.TokenHashes))}, nil
+	return &wire.IdentifyResponse{Owners: slices.Repeat([]*wire.TokenOwner{{Unsure: true}}, len(req.TokenHashes))}, nil
 }
 
 func (lateRefusal) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.BeginResponse, error) {
