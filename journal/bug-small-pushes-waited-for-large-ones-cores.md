@@ -9,3 +9,6 @@
 **Test.** `TestASmallPushWaitsForOnePieceOfLargeOnesAtEachStep`.
 
 **Cost.** Beside a flood of small pushes, large ones get fewer turns.
+On one core, beside ten large pushes, a push of one line took 0.22 s in the median, against 0.12 s at 688d9fc and 0.01 s alone.
+That stays, as a cost of leaving searches their cores. It breaks no promise: the manual says that a small push waits neither for the large ones' memory nor for a backlog, and it always shared the cores.
+The wait is bounded, and refuses nothing. A core kept for small pushes would end it, but would take a third of the imports' on four cores, and there is none to keep on one or two.
