@@ -8,7 +8,7 @@ And where a work tree had lost its `.git`, the linked work trees and hidden repo
 **Cause.** Of two findings of one path the first was kept, and a link has another path. A former repository was searched by the rules of a work tree, though it has no submodules, and the notice asked git about it.
 
 **Fix.** A repository counts as nested only if nothing else reaches it. Linked work trees in a former repository are pushed, private, and the notice reads all of its folders.
-Simply dropping the nested finding froze the repository that `spur sync` already had of it when a link appeared. So that one is still followed, beside the link's, as with a link to any other repository.
+Simply dropping the nested finding froze the repository that `spur sync` already had of it when a link appeared. So that one is still followed, beside the link's.
 
 **Tests.** `TestANestedRepositoryThatIsReachedInAnotherWayIsPushedOnceAndNotAsNested`, `TestANestedRepositoryKeepsItsNameWhenALinkAppears`, `TestANestedRepositoryWhosePathIsGivenStartsPublic`, `TestALinkToANestedRepositoryNeitherDoublesNorFreezesIt`, `TestNothingInAFormerRepositoryGoesUnnoticed`.
 

@@ -3,6 +3,7 @@ package gitpush_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,6 +51,46 @@ func TestACloneThatAPushHasLeftOutStaysOutWithoutItsGitFolder(t *testing.T) {
 				require.Equal(t, firstFiles, s.Files(name), "%q, %s", clone, circumstance)
 			}
 		}
+	}
+}
+
+// longFolder has a path of which a place keeps only the start.
+func longFolder(t *testing.T) (*pushtest.Server, pushtest.Dir) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), strings.Repeat("文档", 10), "me/src"), firstFiles)
+	require.Equal(t, []string{"me/src"}, pushUnnamed(t, s, src.Path))
+	return s, src
+}
+
+func TestAFormerCloneIsKnownHoweverLongItsPath(t *testing.T) {
+	for _, newFolder := range []func(*testing.T) (*pushtest.Server, pushtest.Dir){pushedFolder, longFolder} {
+		for _, clone := range []string{".deps/x", ".deps/" + strings.Repeat("工具", 10) + "/x"} {
+			for _, pushed := range []string{clone, "."} {
+				s, src := newFolder(t)
+				pushtest.Init(t, src.Join(clone)).Commit(files{"secret": "2"})
+				pushUnnamed(t, s, src.Join(pushed))
+				removeGitFolder(t, src, clone)
+				found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+				require.NoError(t, err)
+				require.Equal(t, []string{src.Join(clone)}, found.LeftOutRepos(t.Context()))
+				pushUnnamed(t, s, src.Path)
+				require.Equal(t, firstFiles, s.Files("me/src"), src.Join(pushed))
+				require.Equal(t, refused, pushUnnamed(t, s, src.Join(clone)), src.Join(pushed))
+			}
+		}
+	}
+}
+
+func TestADivisionByAnEarlierReleaseShowsHoweverLongThePaths(t *testing.T) {
+	for _, newFolder := range []func(*testing.T) (*pushtest.Server, pushtest.Dir){pushedFolder, longFolder} {
+		s, src := newFolder(t)
+		dropLayout(t, s)
+		s.Share("me/src")
+		clone := pushtest.Init(t, src.Join(strings.Repeat("工具", 10)))
+		clone.Commit(files{"d": "2"})
+		push(t, s, "its/own", clone.Path)
+		require.NoError(t, os.RemoveAll(clone.Path))
+		src.Write(files{".env": "secret"})
+		require.Equal(t, refused, pushUnnamed(t, s, src.Path), src.Path)
 	}
 }
 

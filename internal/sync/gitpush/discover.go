@@ -86,7 +86,7 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		for _, repo := range inside.repos {
 			found.addRepos(root.Path, s.withNested(ctx, repo))
 		}
-		found.addFolders(root.Path, inside, s.reposIn(inside.hidden))
+		found.addFolders(root.Path, inside, s.reposIn(ctx, inside.hidden))
 	}
 	found.setRepeatsAside()
 	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
@@ -95,7 +95,7 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	introducePeers(found.Sources)
 	for _, source := range found.Sources {
 		if !source.IsGit() {
-			source.earlierDivision = s.reposFromUnder(source.Origin.Place)
+			source.earlierDivision = s.earlierDivision(source.Path)
 		}
 	}
 	return found, nil
@@ -193,6 +193,7 @@ func (s *survey) search(dir string) (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
+	s.findClones(dir)
 	found := contents{empty: len(children) == 0}
 	for _, child := range children {
 		path := filepath.Join(dir, child.Name())
@@ -214,6 +215,9 @@ func (s *survey) search(dir string) (contents, error) {
 
 // searchRoot is for a plain folder that the user has named.
 func (s *survey) searchRoot(path string) (contents, error) {
+	for dir := resolve(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		s.findClones(filepath.Dir(dir))
+	}
 	if s.wasRepo(path) {
 		return contents{repos: []string{path}}, nil
 	}

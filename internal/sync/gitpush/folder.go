@@ -32,6 +32,9 @@ const (
 // errChanged means that a folder changed between being listed and being sent.
 var errChanged = errors.New("it changed while it was being read")
 
+// errVanished is errChanged for a file that has gone from a folder that is still there.
+var errVanished = fmt.Errorf("%w, and is gone", errChanged)
+
 // errIgnored means that a rule above the folder that the user named leaves all of it out.
 var errIgnored = errors.New("a .gitignore leaves it out")
 
@@ -54,6 +57,8 @@ type folder struct {
 	// changedDuringPush is set once a file has changed under a push. The next push takes
 	// recently written files as they come, or a busy log would stop it for good.
 	changedDuringPush bool
+	// isLoose says that the last listing's commit doesn't stand for exact files, so its push may go without those that have vanished since.
+	isLoose bool
 }
 
 type entry struct {
@@ -96,14 +101,15 @@ func (f *folder) scan(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	f.isLoose = f.changedDuringPush || slices.ContainsFunc(entries, func(e entry) bool { return e.kind == regular && e.id == (blob.ID{}) })
 	f.entries, f.changedDuringPush = entries, false
 	f.clones.forgetGone(f.root)
 	sum := sha256.New()
 	for _, e := range entries {
 		fmt.Fprintf(sum, "%d %s %s\x00", e.kind, e.id, e.path)
-		if e.kind == regular && e.id == (blob.ID{}) {
-			fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
-		}
+	}
+	if f.isLoose {
+		fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
 	}
 	commit := fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil))
 	if len(f.apart) > 0 {
@@ -121,19 +127,22 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 		named = resolved
 	}
 	root := filepath.Join(named, below)
-	entries, err := f.listBelow(ctx, ruleTop(named), named, root)
-	if errors.Is(err, errIgnored) {
-		// A folder that the user names is wanted, whatever the rules above it say.
-		entries, err = f.listBelow(ctx, named, named, root)
+	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
+	var skipped []rule
+	for {
+		rules := &ignorer{top: ruleTop(named), skipped: skipped}
+		entries, err := f.listBelow(ctx, rules, named, root)
+		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
+			return entries, err
+		}
+		skipped = append(skipped, rules.lastMatch)
 	}
-	return entries, err
 }
 
-// listBelow lists root, with the rules of top and of the folders below it. It fails with errIgnored if they leave out named.
-func (f *folder) listBelow(ctx context.Context, top, named, root string) (entries []entry, err error) {
-	rules := &ignorer{top: top}
+// listBelow lists root, and closes rules. It fails with errIgnored if they leave out named.
+func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root string) (entries []entry, err error) {
 	defer func() { err = errors.Join(err, rules.close()) }()
-	ignored, err := rules.enterParents(ctx, top, named)
+	ignored, err := rules.enterParents(ctx, rules.top, named)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +234,7 @@ func isSpurData(dir string) bool {
 	return true
 }
 
-// identify fills in the blob ids, on all cores.
+// identify fills in the blob ids, on all cores. A file that has vanished gets none.
 func (f *folder) identify(ctx context.Context, entries []entry) error {
 	before := make(map[string]*entry, len(f.entries))
 	for i := range f.entries {
@@ -245,6 +254,9 @@ func (f *folder) identify(ctx context.Context, entries []entry) error {
 				if err == nil {
 					_, e.id, err = f.load(e.path)
 				}
+				if errors.Is(err, errVanished) {
+					return nil
+				}
 				return err
 			})
 		}
@@ -255,9 +267,12 @@ func (f *folder) identify(ctx context.Context, entries []entry) error {
 func (f *folder) load(path string) ([]byte, blob.ID, error) {
 	full := filepath.Join(f.root, filepath.FromSlash(path))
 	content, err := os.ReadFile(full)
-	if errors.Is(err, fs.ErrNotExist) || len(content) > blob.MaxSize {
+	switch isGone := errors.Is(err, fs.ErrNotExist); {
+	case isGone && !isNoFolder(f.root+string(filepath.Separator)): // The separator follows a root that is a link.
+		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errVanished)
+	case isGone, len(content) > blob.MaxSize:
 		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errChanged)
-	} else if err != nil {
+	case err != nil:
 		return nil, blob.ID{}, err
 	}
 	id, err := blob.Hash(content)
@@ -287,6 +302,12 @@ func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted fu
 			if err == nil && wanted(file) {
 				next.content, err = f.reread(file)
 			}
+			if f.isLoose && errors.Is(err, errVanished) {
+				next.kind, err = deleted, nil // The push has announced its line.
+			}
+			if errors.Is(err, errChanged) {
+				f.entries, f.changedDuringPush = nil, true
+			}
 			if !yield(next, err) || err != nil {
 				return
 			}
@@ -298,7 +319,6 @@ func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted fu
 func (f *folder) reread(file file) ([]byte, error) {
 	content, id, err := f.load(file.path)
 	if err == nil && file.id != (blob.ID{}) && id != file.id {
-		f.entries, f.changedDuringPush = nil, true
 		return nil, fmt.Errorf("%s: %w", filepath.Join(f.root, file.path), errChanged)
 	}
 	return content, err

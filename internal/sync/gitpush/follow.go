@@ -180,6 +180,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 	f.compare(ctx)
 	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
 	f.survey.remember(found.Sources)
+	f.survey.stopFollowingAllBut(found.Sources)
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
@@ -189,11 +190,16 @@ func (f *follower) changed(ctx context.Context) []*Source {
 			}
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
-		} else if state.due(ctx) {
+		} else if state.due(ctx) || f.hasReturned(state) {
 			changed = append(changed, state.source)
 		}
 	}
 	return changed
+}
+
+// hasReturned reports a plain folder that a look has missed since its push. It counts as followed only after another.
+func (f *follower) hasReturned(state *followed) bool {
+	return state.failure == "" && !state.source.IsGit() && !f.survey.followed[state.source.Origin.Place]
 }
 
 // isReadAs reports whether two sources at one path would give the same files.

@@ -328,3 +328,25 @@ func TestAFormerWorkTreeIsFollowedOnceItIsNamed(t *testing.T) {
 	look()
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("o/r"))
 }
+
+func TestAFolderIsNotFollowedWhileItsLinkPointsElsewhere(t *testing.T) {
+	for _, cloneCameMeanwhile := range []bool{true, false} {
+		s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
+		link := me.Join("current")
+		require.NoError(t, os.Symlink("site", link))
+		look := startFollower(t, s, link)
+		require.NoError(t, os.Remove(link))
+		look()
+		if !cloneCameMeanwhile {
+			require.NoError(t, os.Symlink("site", link))
+			look()
+		}
+		pushtest.Init(t, me.Join("site/tool"))
+		me.Write(pushtest.Files{"site/loose": "2"})
+		if cloneCameMeanwhile {
+			require.NoError(t, os.Symlink("site", link))
+		}
+		look()
+		require.Equal(t, !cloneCameMeanwhile, s.Files("me/current")["loose"] == "2")
+	}
+}

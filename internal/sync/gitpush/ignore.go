@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +20,22 @@ import (
 
 const ignoreFile = ".gitignore"
 
+// rule is a line of a .gitignore, which has the name that git gives it.
+type rule struct {
+	file string
+	line int
+}
+
 // ignorer says which paths under a folder its .gitignore files leave out.
 //
 // Git evaluates them, in a scratch repository that holds only folders and those files.
 // So no personal rule counts. Git isn't run until there is a rule.
 type ignorer struct {
 	top string
+	// skipped are the rules that don't count.
+	skipped []rule
+	// lastMatch is the rule that gave the last answer.
+	lastMatch rule
 	// scratch and the rest are set once git runs.
 	scratch   git.Repo
 	check     *git.Command
@@ -47,7 +59,18 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 			return fmt.Errorf("reading %s: %w", path, err)
 		}
 	}
-	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): plainRules(rules)})
+	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): ig.withoutSkipped(path, plainRules(rules))})
+}
+
+// withoutSkipped empties lines, so that the others keep their numbers.
+func (ig *ignorer) withoutSkipped(path string, rules []byte) []byte {
+	lines := bytes.Split(rules, []byte("\n"))
+	for _, skipped := range ig.skipped {
+		if filepath.Join(ig.top, skipped.file) == path && skipped.line >= 1 && skipped.line <= len(lines) {
+			lines[skipped.line-1] = nil
+		}
+	}
+	return bytes.Join(lines, []byte("\n"))
 }
 
 // enterParents reads the rules of the folders from first down to the one that holds dir. It reports whether they leave dir out.
@@ -142,6 +165,8 @@ func (ig *ignorer) nextAnswer() (ignored bool, err error) {
 		}
 		*part = value
 	}
+	ig.lastMatch.file = source
+	ig.lastMatch.line, _ = strconv.Atoi(line) // It is 0 if no rule matches.
 	return pattern != "" && !strings.HasPrefix(pattern, "!"), nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 func writeFiles(t *testing.T, files map[string]string) string {
@@ -59,6 +61,19 @@ func TestRulesAboveAFolderCount(t *testing.T) {
 	clone := writeFiles(t, files)
 	require.Equal(t, []string{"main"}, listed(t, filepath.Join(clone, "app")), "a part of a work tree")
 	require.Equal(t, []string{"key"}, listed(t, filepath.Join(clone, "secrets")), "a folder that the user names")
+}
+
+func TestOnlyTheRulesThatIgnoreANamedFolderAreSkipped(t *testing.T) {
+	for _, rules := range []map[string]string{
+		{".gitignore": ".env\ndist/\n"},
+		{".gitignore": "\uFEFF*\r\n.env\r\n"},
+		{".gitignore": "dist\n/app\n.env\ndist/"},
+		{".gitignore": "# The same line, in two files\n.env\n", "app/.gitignore": "\ndist\n"},
+	} {
+		top := writeFiles(t, rules)
+		pushtest.Folder(t, top, pushtest.Files{".git/HEAD": "", "app/dist/.env": "", "app/dist/index.js": ""})
+		require.Equal(t, []string{"index.js"}, listed(t, filepath.Join(top, "app/dist")), "%q", rules)
+	}
 }
 
 func TestRulesAboveCountBesideARepositoryAndThroughALink(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,26 +43,59 @@ func PushAll(ctx context.Context, c *client.Client, sources []*Source, options O
 	var reporting sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(Workers())
-	for _, source := range sources {
-		group.Go(func() error {
-			steps, options := 0, options
-			advance := func(to int) {
-				if to > steps {
-					reporting.Lock()
-					defer reporting.Unlock()
-					_ = bar.Add(to - steps) // A terminal that has gone is no reason to stop.
-					steps = to
-				}
+	pushOne := func(source *Source) {
+		steps, options := 0, options
+		advance := func(to int) {
+			if to > steps {
+				reporting.Lock()
+				defer reporting.Unlock()
+				_ = bar.Add(to - steps) // A terminal that has gone is no reason to stop.
+				steps = to
 			}
-			options.Progress = func(share float64) { advance(int(share * 0.9 * barSteps)) }
-			result, err := Push(ctx, c, source, options)
-			advance(barSteps)
-			reporting.Lock()
-			defer reporting.Unlock()
-			_ = bar.Clear()
-			done(source, result, err)
+		}
+		options.Progress = func(share float64) { advance(int(share * 0.9 * barSteps)) }
+		result, err := Push(ctx, c, source, options)
+		advance(barSteps)
+		reporting.Lock()
+		defer reporting.Unlock()
+		_ = bar.Clear()
+		done(source, result, err)
+	}
+	for _, ways := range ByPlace(sources) {
+		group.Go(func() error {
+			// They take turns, and know each other's names, so that they make one repository between them.
+			for _, source := range ways {
+				for _, other := range ways {
+					if other != source {
+						source.Aliases = append(source.Aliases, other.Name)
+					}
+				}
+				pushOne(source)
+			}
 			return nil
 		})
 	}
 	_ = group.Wait() // Failures went to done.
+}
+
+// ByPlace groups the sources that are ways to one folder. In each group, links come last.
+func ByPlace(sources []*Source) (groups [][]*Source) {
+	var direct, links []*Source
+	for _, source := range sources {
+		if isSymlink(source.Path) {
+			links = append(links, source)
+		} else {
+			direct = append(direct, source)
+		}
+	}
+	index := map[string]int{}
+	for _, source := range slices.Concat(direct, links) {
+		i, isKnown := index[source.Origin.Place]
+		if !isKnown {
+			i, index[source.Origin.Place] = len(groups), len(groups)
+			groups = append(groups, nil)
+		}
+		groups[i] = append(groups[i], source)
+	}
+	return groups
 }

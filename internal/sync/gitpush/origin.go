@@ -15,6 +15,7 @@ const (
 	maxPlace = 200
 	// maxHost leaves most of maxPlace to the path.
 	maxHost = 64
+	maxPath = maxPlace - maxHost
 )
 
 // Origin is what Spur's own clients keep as a repository's source on the server.
@@ -136,7 +137,7 @@ func LocalPlace(path string) string {
 		path = filepath.Dir(path)
 	}
 	machine, _ := os.Hostname() // Without one, the path still tells folders apart.
-	return "file://" + shorten(url.PathEscape(machine), maxHost) + shorten(escapePath(path), maxPlace-maxHost)
+	return "file://" + shorten(url.PathEscape(machine), maxHost) + shorten(escapePath(path), maxPath)
 }
 
 // resolve follows the links in as much of a path as exists.
@@ -195,6 +196,28 @@ func FolderOf(place string) string {
 		return "/" + escaped // It was cut within an escape.
 	}
 	return "/" + path
+}
+
+// stemOf returns what a folder's place keeps of its escaped path. If isCut, the path may go on in any way.
+func stemOf(place string) (stem string, isCut bool) {
+	stem = strings.TrimPrefix(place, "file://")
+	stem = stem[max(strings.Index(stem, "/"), 0):]
+	if len(stem) < maxPath {
+		return stem, false
+	}
+	return stem[:len(stem)-len(suffix(""))], true
+}
+
+// prefixOf returns how the escaped paths under a folder begin.
+func prefixOf(dir string) string { return escapePath(strings.TrimSuffix(resolve(dir), "/") + "/") }
+
+// mayLieUnder reports whether a place's path begins with a folder's prefix, or may, for all that the place keeps of it. below is what it keeps of the rest.
+func mayLieUnder(place, prefix string) (below string, may bool) {
+	stem, isCut := stemOf(place)
+	if below, isBelow := strings.CutPrefix(stem, prefix); isBelow {
+		return below, true
+	}
+	return "", isCut && strings.HasPrefix(prefix, stem)
 }
 
 // IsElsewhere reports a place that is a folder on another machine.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -299,4 +300,46 @@ func TestFileThatKeepsChangingDoesNotStopAFolder(t *testing.T) {
 	dir.Write(files{"log": "0"})
 	push(t, s, source.Name, dir.Path)
 	require.Equal(t, files{"a": "1", "log": "0"}, s.Files(source.Name))
+}
+
+func TestFilesThatKeepVanishingDoNotStopAFolder(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Hour} {
+		s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{".gitattributes": "queue/* linguist-generated", "a": "1"})
+		jobs := 0
+		replaceJob := func(float64) {
+			require.NoError(t, os.RemoveAll(dir.Join("queue")))
+			jobs++
+			job := fmt.Sprint("queue/", jobs)
+			dir.Write(files{job: job})
+			require.NoError(t, os.Chtimes(dir.Join(job), time.Time{}, time.Now().Add(-age)))
+		}
+		replaceJob(0)
+		source, err := gitpush.Open(dir.Path)
+		require.NoError(t, err)
+		_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Progress: replaceJob})
+		require.NoError(t, err)
+		require.Equal(t, "1", s.Files(source.Name)["a"])
+		require.Len(t, s.Files(source.Name), 2)
+
+		push(t, s, source.Name, dir.Path)
+		require.Len(t, s.Files(source.Name), 3)
+	}
+}
+
+func TestAFolderThatVanishesDuringItsPushChangesNothing(t *testing.T) {
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"a": "1", "log": "1"})
+	push(t, s, "o/r", dir.Path)
+	dir.Write(files{"log": "2"})
+	source, err := gitpush.Open(dir.Path)
+	require.NoError(t, err)
+	attempts := 0
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Progress: func(float64) {
+		if attempts++; attempts == 1 {
+			dir.Write(files{"log": "3"}) // So the next attempt takes files as they come.
+		} else {
+			require.NoError(t, os.RemoveAll(dir.Path))
+		}
+	}})
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.Equal(t, files{"a": "1", "log": "1"}, s.Files("o/r"))
 }

@@ -1,12 +1,14 @@
 package gitpush_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -232,6 +234,29 @@ func TestALinkToANestedRepositoryDoublesNoneInsideIt(t *testing.T) {
 	before := pushUnnamed(t, s, src.Path)
 	require.NoError(t, os.Symlink("w/n", src.Join("link")))
 	require.ElementsMatch(t, before, pushUnnamed(t, s, src.Path))
+}
+
+func TestALinkBesideARepositoryDoesNotDoubleIt(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+		s.PushOnly = pushOnly
+		repo := pushtest.Init(t, src.Join("tool"))
+		require.NoError(t, os.Symlink("tool", src.Join("current")))
+		pushAll := func(content string) {
+			repo.Commit(files{"a": content})
+			_, found := discover(t, src.Path)
+			gitpush.PushAll(t.Context(), s.Client, found.Sources, gitpush.Options{}, io.Discard, func(_ *gitpush.Source, _ gitpush.Result, err error) {
+				assert.NoError(t, err)
+			})
+			require.Equal(t, files{"a": content}, s.Files("src/tool"))
+		}
+		pushAll("1")
+		require.Nil(t, s.Files("src/current"))
+
+		push(t, s, "src/current", repo.Path)
+		pushAll("2")
+		require.Equal(t, files{"a": "2"}, s.Files("src/current"), "a double from an earlier release is kept in step")
+	}
 }
 
 func TestAPlainFolderThatHasBecomeEmptyIsEmptied(t *testing.T) {

@@ -20,10 +20,13 @@ type survey struct {
 	folders map[string]layout
 	// listed says that the server's list has been read. A token that can only push can't do that.
 	listed bool
-	// These are by paths on any machine, since this one may have a new name. folderRepos came from plain folders. The server
-	// has repoPaths as git repositories, and aboveRepos are the folders that one of those would divide.
-	folderRepos           map[string][]*api.Repo
-	repoPaths, aboveRepos map[string]bool
+	// These are by paths on any machine, since this one may have a new name. A long path has lost its end, so look one up by FolderOf.
+	// folderRepos came from plain folders, and clonesIn has the clones that their sources list. repoPaths has the place of each
+	// git repository that the server has, and clonePaths those clones that are still folders.
+	folderRepos map[string][]*api.Repo
+	clonesIn    map[string][]string
+	repoPaths   map[string]string
+	clonePaths  map[string]string
 	// split are the paths of the folders that this survey has divided. A follower makes no repository of one while its repositories are away.
 	split map[string]bool
 	// followed are the places of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
@@ -44,7 +47,8 @@ type sighting struct {
 
 func newSurvey() *survey {
 	return &survey{
-		folders: map[string]layout{}, folderRepos: map[string][]*api.Repo{}, repoPaths: map[string]bool{}, aboveRepos: map[string]bool{},
+		folders: map[string]layout{}, folderRepos: map[string][]*api.Repo{}, clonesIn: map[string][]string{},
+		repoPaths: map[string]string{}, clonePaths: map[string]string{},
 		split: map[string]bool{}, followed: map[string]bool{}, sightings: map[string]sighting{}, nested: map[string][]string{},
 	}
 }
@@ -56,16 +60,23 @@ func (s *survey) note(place string, repo *api.Repo) {
 	case path == "":
 	case isOfFolder(repo):
 		s.folders[place] = layoutOf(repo.AcknowledgedCommit)
-		for _, clone := range pathsOfNote(ParseOrigin(repo.Source).Without) {
-			s.repoPaths[filepath.Join(path, clone)] = true
+		if clones := pathsOfNote(ParseOrigin(repo.Source).Without); len(clones) > 0 {
+			s.clonesIn[path] = append(s.clonesIn[path], clones...)
 		}
 	case LastCommit(repo) != "":
-		s.repoPaths[path] = true
-		for dir := filepath.Dir(path); !s.aboveRepos[dir]; dir = filepath.Dir(dir) {
-			s.aboveRepos[dir] = true
-			if isHidden(dir) {
-				break
-			}
+		s.repoPaths[path] = place
+	}
+}
+
+// findClones adds to clonePaths from the notes of a folder's repositories. Only the folder's whole path gives those of its clones.
+func (s *survey) findClones(dir string) {
+	if len(s.clonesIn) == 0 {
+		return // That saves resolving the path.
+	}
+	for _, clone := range s.clonesIn[FolderOf(LocalPlace(dir))] {
+		if path := filepath.Join(dir, clone); !isNoFolder(path) {
+			place := LocalPlace(path)
+			s.clonePaths[FolderOf(place)] = place
 		}
 	}
 }
@@ -180,6 +191,15 @@ func (s *survey) remember(sources []*Source) {
 	}
 }
 
+// stopFollowingAllBut is given what a look has found. Nothing vouches for what happens meanwhile to a folder that it didn't reach.
+func (s *survey) stopFollowingAllBut(sources []*Source) {
+	reached := map[string]bool{}
+	for _, source := range sources {
+		reached[source.Origin.Place] = true
+	}
+	maps.DeleteFunc(s.followed, func(place string, _ bool) bool { return !reached[place] })
+}
+
 func (seen sighting) isAt(path string) bool {
 	now, err := os.Stat(path)
 	return err == nil && os.SameFile(seen.folder, now)
@@ -191,25 +211,43 @@ func (s *survey) wasRepo(path string) bool {
 	if seen, isSeen := s.sightings[path]; isSeen && seen.isAt(path) {
 		return seen.wasPlain || !s.hasFolder(path)
 	}
-	return len(s.repoPaths) > 0 && s.repoPaths[FolderOf(LocalPlace(path))] && !s.hasFolder(path)
+	if len(s.repoPaths)+len(s.clonePaths) == 0 {
+		return false
+	}
+	key := FolderOf(LocalPlace(path))
+	return (s.repoPaths[key] != "" || s.clonePaths[key] != "") && !s.hasFolder(path)
 }
 
-// reposIn returns, in order, the paths at or under the hidden folders that the server has as git repositories, and that are still there.
-func (s *survey) reposIn(hidden []string) (repos []string) {
+// reposIn returns, in order, the paths under the hidden folders that the server knows as git repositories, and that are still there.
+func (s *survey) reposIn(ctx context.Context, hidden []string) (repos []string) {
+	if len(hidden) == 0 {
+		return nil
+	}
+	places := slices.AppendSeq(slices.Collect(maps.Values(s.repoPaths)), maps.Values(s.clonePaths))
+	add := func(path string) bool {
+		repos = append(repos, path)
+		return true
+	}
 	for _, dir := range hidden {
-		resolved := resolve(dir)
-		for known := range s.repoPaths {
-			if known != resolved && !isUnder(known, resolved) {
+		resolved, prefix, needsSearch := resolve(dir), prefixOf(dir), false
+		for _, place := range places {
+			if _, may := mayLieUnder(place, prefix); !may {
 				continue
 			}
-			path := dir + strings.TrimPrefix(known, resolved)
-			if info, err := os.Lstat(path); err == nil && info.IsDir() && s.wasRepo(path) {
-				repos = append(repos, path)
+			if _, isCut := stemOf(place); isCut {
+				needsSearch = true
+				continue
 			}
+			if path := dir + strings.TrimPrefix(FolderOf(place), resolved); !isNoFolder(path) && s.wasRepo(path) {
+				add(path)
+			}
+		}
+		if needsSearch {
+			visitRepos(ctx, []string{dir}, s.wasRepo, add)
 		}
 	}
 	slices.Sort(repos)
-	return repos
+	return slices.Compact(repos)
 }
 
 // isDivided reports whether what lies in a plain folder is pushed part by part. With repositories in it, a folder stays one only
@@ -228,13 +266,21 @@ func (s *survey) isDivided(dir string, holdsRepos bool) bool {
 	return holdsRepos
 }
 
-// reposFromUnder tells whether the server has a git repository that would have divided the folder at a place.
-func (s *survey) reposFromUnder(place string) evidence {
-	switch {
-	case !s.listed:
+// earlierDivision tells whether the server has a git repository that would have divided a folder which an earlier release pushed.
+func (s *survey) earlierDivision(dir string) evidence {
+	if !s.listed {
 		return unseen
-	case s.aboveRepos[FolderOf(place)]:
-		return present
+	}
+	if l, isKnown := s.layoutAt(dir); !isKnown || l != unrecorded {
+		return absent
+	}
+	prefix, own := prefixOf(dir), FolderOf(LocalPlace(dir))
+	for path, place := range s.repoPaths {
+		below, may := mayLieUnder(place, prefix)
+		isInHidden := strings.Contains(filepath.Dir("/"+below), "/.")
+		if may && !isInHidden && path != own {
+			return present
+		}
 	}
 	return absent
 }

@@ -448,3 +448,30 @@ func TestALinkToANestedRepositoryNeitherDoublesNorFreezesIt(t *testing.T) {
 	later.Commit(files{"c": "3"})
 	w.syncsTo("o/r/later", files{"c": "3"})
 }
+
+func TestALinkBesideARepositoryDoesNotDoubleIt(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{w.host.Path}
+	require.NoError(t, os.Symlink("r", w.host.Join("o/current")))
+	w.syncsTo("o/r", files{"a": "1"})
+	w.loseCache()
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+	require.Nil(t, w.spur.Files("o/current"))
+}
+
+func TestADoubleThatALinkHasMadeIsKeptInStep(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{w.host.Path}
+	require.NoError(t, os.Symlink("r", w.host.Join("o/current")))
+	w.pass()
+	earlier := w.spur.Repo("o/r").Source
+	w.pushByHand(repo.Path, "o/current")
+	w.spur.Patch("o/current", api.RepoPatch{Source: &earlier})
+	w.loseCache()
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+	require.Equal(t, files{"a": "2"}, w.spur.Files("o/current"))
+}

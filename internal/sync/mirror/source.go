@@ -118,10 +118,14 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 			config.Log.Warn("the repositories in hidden or ignored folders are left out; to mirror one, give its path", "such as", leftOut)
 		}
 	}
+	repeats := slices.Clone(found.Repeats)
+	for _, ways := range gitpush.ByPlace(found.Sources) {
+		repeats = append(repeats, ways[1:]...)
+	}
 	var targets []target
 	for _, repo := range slices.Concat(found.Sources, found.Repeats) {
 		if repo.IsGit() && !isClone(repo.Path, config.Data) {
-			isRepeat := slices.Contains(found.Repeats, repo)
+			isRepeat := slices.Contains(repeats, repo)
 			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name, isNested: repo.IsNested, isRepeat: isRepeat})
 		}
 	}

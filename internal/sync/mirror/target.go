@@ -22,7 +22,7 @@ type target struct {
 	pathName string
 	// isNested is as for gitpush.Source.
 	isNested bool
-	// isRepeat says that a link reaches it too. It is kept in step only if it has a record already.
+	// isRepeat says that another path reaches it too, and stands for it. It is kept in step only if it has a record already.
 	isRepeat bool
 	// listed is nil unless it belongs to an organisation.
 	listed *listing

@@ -1,0 +1,13 @@
+# Naming an ignored folder dropped all of the rules above it
+
+**Found by** a tester of the clients. 688d9fc did the same.
+
+**How it showed.** A work tree ignored `.env` and `dist/`. `spur push --public dist` published `dist/.env`.
+
+**Cause.** A folder that the user names is wanted even if it is ignored. To get at it, the listing was made again with no rule from above.
+
+**Fix.** Git says which line ignores the folder, or one above it. Only that line is skipped, and the listing is tried again until none does. A `!` rule for the folder wouldn't do: under a home folder's `*`, nothing in it would be left.
+
+**Test.** `TestOnlyTheRulesThatIgnoreANamedFolderAreSkipped`.
+
+**Cost.** One more run of git for each line that is skipped, in each listing. Files that the other rules ignore leave the index, which is an upgrade step.

@@ -1,0 +1,13 @@
+# Short-lived files stopped every push of a plain folder
+
+**Found by** a tester of the clients.
+
+**How it showed.** A program kept a queue in a folder of 3,000 files, with 50 new files a second. Each push gave up after 8 attempts, so `spur up` indexed no more edits.
+
+**Cause.** A file that vanished between the listing and its reading began the push again. Only files whose content changed were allowed for.
+
+**Fix.** A file that has vanished when it is to be hashed gets no id. Such a listing, and any that follows a disturbed push, has a commit that no other can match. Its push sends a vanished file as a deletion, which keeps the count of lines. If the folder itself has gone, the push still fails and changes nothing.
+
+**Tests.** `TestFilesThatKeepVanishingDoNotStopAFolder`, `TestAFolderThatVanishesDuringItsPushChangesNothing`.
+
+**Cost.** After such a push, the next always counts as a change.
