@@ -31,7 +31,22 @@ Fifty such pushes of the longest paths, 3.2 GB, and their merge into one run, pe
 A search isn't charged for reading long paths from disk, though its deadline holds. A run that loses that file is lost as if its tables were.
 
 **What is open.** Each file still takes about 70 bytes and up to 256 of its path, and nothing limits how many a token may store. No fixed limit would do, since the number that fits depends on the machine, and real repositories have millions.
-Refusing pushes by the room that shard processes report would need room to be reserved for those in flight, and would let one pusher have everyone's pushes refused. That wasn't built.
+
+Two fixes were built as trials, and neither was kept. One shard process with a cache of 32 MiB took ten pushes of 200,000 files, with paths of 194 bytes and one content. Single runs, side by side on four cores.
+
+| | `RssAnon` after one push, after ten (MiB) | Peak (MiB) |
+|---|---|---|
+| As it is | 244, 820 | 1,401 |
+| All paths in the file of long ones | 229, 460 | 700 |
+| A large push waits while the tables hold over 150 MiB | 255, 385 | 676 |
+| That, after a kill and a start | 770 | 1,380 |
+
+*All paths in the file* only lowers the slope, and short paths gain nothing. The other tables can't follow them as they are: searches and merges take rows and posting lists as slices of memory, and a merge builds its whole output there.
+
+*Waiting for room* held while the process ran. Seven pushes were reported as lag, and a small one became searchable. But the leader publishes without a shard that is down, and a replica must then stage those pushes or stay behind for good.
+So one restart undid it. By reading, it has a worse fault too: a waiting push that names content by id holds the snapshot horizon, without which deleting repositories frees no room.
+
+So a bound has to refuse a push before it is acknowledged. The catalog would have to count each shard's files, also those of pushes in flight, and know what each process can hold. One pusher could then have everyone's pushes refused, unless owners had quotas. That wasn't built.
 
 **Tests.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp`, `TestLongPathsStayOutOfARunsTables`, `TestABadLongPathIsDamage`, and a quarter of the shard's random histories. `TestTheFilesOfManyRepositoriesDoNotAddUpInMemory` is expected to fail.
 The first waits until each shard process holds less than its 384 MiB of paths. With a cache of 128 MiB, a sound one stayed at 317 to 381 MiB for three minutes, so the test could have failed by chance.
