@@ -8,6 +8,12 @@
 
 **Fix.** None: **this is still open.** The first fix kept ranking by the damaged repository, which works only while shards still have its locations, and it still serves that case. Once they are gone, the cursor would have to carry every file that it has given. A 410 is better than a wrong page.
 
+| Weighed since, and not built | Why not |
+|---|---|
+| Go on, with that repository's shards as a gap | Sound shards would be called missing. For a repository on every shard, the page would be empty, which helps less than a 410 |
+| Leave out every blob that its tree has | A search would read the store, and leave out other repositories' matches |
+| Have only a replica that went on without the push end the cursor | That spares cursors which already lack its shard, and leaves the rest |
+
 **Tests.** `TestACursorOutlastsALossOfWhatRankedIt` is marked as a known bug.
 
 **Cost.** None.
