@@ -73,6 +73,16 @@ func TestLostLocationsCostOnlyTheRepositoriesThatHaveLostMore(t *testing.T) {
 		c.StartAll()
 		c.requireAll(w, "o/unlucky")
 	})
+	t.Run("a tree with no file on that shard", func(t *testing.T) {
+		c := start(t, 1, 1, often)
+		w := c.fill()
+		w["o/elsewhere"] = files("elsewhere", 3, 1)
+		trees := c.made("tree", func() { c.pushFull("o/elsewhere", "1", w["o/elsewhere"]) })
+		c.settleCheckpoints()
+		c.flip(append(trees, c.copies(c.firstShardFiles(".loc")...)...)...)
+		c.wipe(c.Members(harness.Shard)...)
+		c.requireAll(w)
+	})
 	t.Run("their content", func(t *testing.T) {
 		c := start(t, 1, 1, often)
 		w := c.fill()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -77,8 +78,7 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 			return last, false, reads.Wait()
 		}
 		last = repo.Id
-		shards, err := wire.DecodeBitmap(repo.Shards)
-		if !slices.Contains(list.Damaged, repo.Id) && (err != nil || shards.Contains(r.number)) {
+		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).Contains(r.number) {
 			reads.Go(func() error { return r.readTree(ctx, repo, list.Epoch) })
 		}
 	}
