@@ -6,6 +6,8 @@
 
 **Fix.** Such a store must have the last pushes that the log names past the end of its archive, and an archive, if it has one, must reach the snapshot horizon. These are the tests for [a snapshot](bug-snapshot-passes-for-the-store.md).
 
-**Test.** `TestAnUpgradeRefusesAnOldCopyOfTheStoreAndThenOpensTheRealOne`, on the folders of all three releases.
+At first a push whose tree had been replaced was judged by its bundle alone, and the same tester had one lost bundle stop an upgrade from 3d6f28c. A push now counts only while both of its objects are held.
+
+**Test.** `TestAnUpgradeRefusesAnOldCopyOfTheStoreAndThenOpensTheRealOne`, on the folders of all three releases, and `TestAPushWhoseTreeWasLetGo…`.
 
 **Cost.** Up to 32 `HEAD`s, once. A store that has lost both the bundle and the tree of a push that its archive lacks needs `spur adopt-store` at the upgrade.

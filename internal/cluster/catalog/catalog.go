@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
@@ -154,6 +155,7 @@ type replica struct {
 	storeChecked atomic.Bool
 	late         lateObjects
 	questions    singleflight.Group
+	swapChecks   *rate.Limiter
 	ailment      ailment
 	// storeKeepsTimes is nil until a stamp that differs has given cause to find out.
 	storeKeepsTimes atomic.Pointer[bool]
@@ -193,6 +195,7 @@ func (s *Server) runReplica(running context.Context) error {
 	r := &replica{
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
+		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst),
 	}
 	var loops sync.WaitGroup
 	loops.Go(r.follow)

@@ -58,8 +58,8 @@ func findAny(ctx context.Context, store objstore.Store, objects []string) error 
 	return errLacksNewest
 }
 
-// lastObjects returns those of some objects that stand for a push: its last bundle, and its tree's newest run.
-// A snapshot from before the push has neither, and a store seldom loses both.
+// lastObjects returns the objects that stand for a push: its last bundle, and its tree's newest run. A snapshot from before
+// the push has neither, and a store seldom loses both. One alone proves too little, so it returns none unless all are among the given.
 func lastObjects(push *wire.Accept, among []string) (objects []string) {
 	if bundles := push.GetBundles(); len(bundles) > 0 {
 		objects = append(objects, bundles[len(bundles)-1].Object)
@@ -67,7 +67,10 @@ func lastObjects(push *wire.Accept, among []string) (objects []string) {
 	if runs := push.GetCommit().GetTree(); len(runs) > 0 {
 		objects = append(objects, runs[len(runs)-1].Object)
 	}
-	return slices.DeleteFunc(objects, func(object string) bool { return !slices.Contains(among, object) })
+	if slices.ContainsFunc(objects, func(object string) bool { return !slices.Contains(among, object) }) {
+		return nil
+	}
+	return objects
 }
 
 // checkHasLastPushes returns errLacksNewest if the store lacks one of the last pushes in the entries in (after, through].

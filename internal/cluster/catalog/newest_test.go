@@ -1,14 +1,18 @@
 package catalog
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
 
@@ -92,6 +96,34 @@ func TestALoneLeaderGoesOnWithASnapshotThatLacksNoPushAndThenRefusesTheOldStore(
 		c.members[0].remounted.Store(snapshot)
 		require.NoError(t, c.pushInto(snapshot, "o/next"))
 		require.Error(t, c.pushInto(c.store, "o/astray"))
+	})
+}
+
+func TestAPushWhoseTreeWasLetGoIsNotJudgedByItsBundleAlone(t *testing.T) {
+	push := acceptOf("o/a", "bundle", &wire.Run{Object: "older"}, &wire.Run{Object: "run"}).GetAccept()
+	require.Equal(t, []string{"bundle", "run"}, lastObjects(push, []string{"bundle", "run"}))
+	require.Empty(t, lastObjects(push, []string{"bundle", "older"}))
+}
+
+func TestPushesThatArriveTogetherShareTheirChecksOfTheStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		const pushes = 200
+		c.report()
+		time.Sleep(2 * archiveEvery)
+		var checks atomic.Int64
+		c.members[0].afterGet.Store(new(func(name string) {
+			if _, archived := archive.Parse(name); archived {
+				checks.Add(1)
+			}
+		}))
+		var pushing errgroup.Group
+		for i := range pushes {
+			cmd := acceptOf(fmt.Sprint("o/r", i), c.upload(c.store, "bundle"))
+			pushing.Go(func() error { return c.submitFrom(c.store, cmd) })
+		}
+		require.NoError(t, pushing.Wait())
+		require.Positive(t, checks.Load())
+		require.Less(t, checks.Load(), int64(pushes/4))
 	})
 }
 

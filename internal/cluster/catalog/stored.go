@@ -24,6 +24,9 @@ const (
 	findsAtOnce = 32
 	// findTime is just under what a caller gives the catalogs, so that it hears what they were waiting for.
 	findTime = 14 * time.Second
+	// swapCheckPace holds the checks of the marker to 100 a second, however many pushes there are. A lone push makes its two at once.
+	swapCheckPace  = 10 * time.Millisecond
+	swapCheckBurst = 2
 )
 
 var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader couldn't check in %v that it has what was stored", findTime)
@@ -88,14 +91,24 @@ func (r *replica) find(ctx context.Context, objects []string) error {
 
 // findInOwnStore checks the marker before and after, since another store may take the place of the leader's, or give it back, at any moment.
 func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
-	marker := cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker)
-	// The check before may be one that is under way. The one after must begin once the objects have been found.
-	if err := r.askStore(ctx, "not swapped", func() error { return r.checkNotSwapped(r.ctx, marker) }); err != nil {
+	if err := r.awaitSwapCheck(ctx); err != nil {
 		return err
 	}
 	lookup := r.findAll(ctx, objects)
 	// A leader on the wrong store blames no uploader. The command waits for the next leader.
-	return cmp.Or(r.checkNotSwapped(ctx, marker), lookup)
+	return cmp.Or(r.awaitSwapCheck(ctx), lookup)
+}
+
+// awaitSwapCheck returns the result of a checkNotSwapped that began after the call. All who wait for the same turn share it.
+func (r *replica) awaitSwapCheck(ctx context.Context) error {
+	const question = "not swapped"
+	return r.askStore(ctx, question, func() error {
+		if err := r.swapChecks.Wait(r.ctx); err != nil {
+			return err
+		}
+		r.questions.Forget(question) // Whoever asks from now on needs a later one.
+		return r.checkNotSwapped(r.ctx, cmp.Or(r.ownMarker(), r.state.Meta().StoreMarker))
+	})
 }
 
 // findAll makes one request for the pushes that share an object, and arrive together.
