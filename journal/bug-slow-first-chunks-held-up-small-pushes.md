@@ -11,6 +11,8 @@ A large push also moves to the large ones' budget as soon as its first chunk pas
 
 All such pushes share one file, since a gateway with a low limit on open files has few to spare. If the disk fails, the push keeps the piece in hand and waits as it did before.
 
+**What went wrong on the way.** At first they all wrote to that file at once. Hundreds waited in the kernel, each on a thread, and the threads' stacks took a gateway past the cap on addresses in `TestSlowAndSilentClientsHoldUpNoOther`, in some runs. Reads and writes now take turns under a lock: 14 threads at most in five runs, where there were 76 to 222.
+
 **Weighed, and not built.**
 
 - *Every first MiB on disk.* Each push would pay, and a compressed one's header would be judged only after its first MiB.

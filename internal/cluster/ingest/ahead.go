@@ -71,7 +71,9 @@ func (b *aheadBody) close() {
 // aheadFile has a slot of aheadBytes for each push that has read ahead, so the places for pushes bound its size.
 // They share it because a gateway may have few open files to spare. It lasts while a slot is in use.
 type aheadFile struct {
-	mu    sync.Mutex
+	// mu is also held for each read and write, since every goroutine that waits in the kernel takes a thread.
+	mu sync.Mutex
+	// file is nil if there was none to be had. Writes then fail.
 	file  *os.File
 	slots int
 	// free holds offsets.
@@ -79,8 +81,7 @@ type aheadFile struct {
 }
 
 type aheadSlot struct {
-	// file is nil if there was none to be had. Writes then fail.
-	file   *os.File
+	disk   *aheadFile
 	offset int64
 	size   int
 }
@@ -95,7 +96,7 @@ func (f *aheadFile) take() *aheadSlot {
 		f.free = append(f.free, int64(f.slots)*aheadBytes)
 		f.slots++
 	}
-	slot := &aheadSlot{file: f.file, offset: f.free[0]}
+	slot := &aheadSlot{disk: f, offset: f.free[0]}
 	f.free = f.free[1:]
 	return slot
 }
@@ -110,11 +111,20 @@ func (f *aheadFile) giveBack(slot *aheadSlot) {
 	}
 }
 
+// ReadAt implements io.ReaderAt.
+func (f *aheadFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.file.ReadAt(p, offset)
+}
+
 // write returns what the disk didn't take.
 func (s *aheadSlot) write(piece []byte) (unwritten []byte) {
-	n, _ := s.file.WriteAt(piece, s.offset+int64(s.size))
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	n, _ := s.disk.file.WriteAt(piece, s.offset+int64(s.size))
 	s.size += n
 	return piece[n:]
 }
 
-func (s *aheadSlot) reader() io.Reader { return io.NewSectionReader(s.file, s.offset, int64(s.size)) }
+func (s *aheadSlot) reader() io.Reader { return io.NewSectionReader(s.disk, s.offset, int64(s.size)) }
