@@ -11,3 +11,6 @@
 **Tests.** `TestFilesThatKeepVanishingDoNotStopAFolder`, `TestAFolderThatVanishesDuringItsPushChangesNothing`.
 
 **Cost.** After such a push, the next always counts as a change.
+
+**Missed at first.** The same tester had identical files vanish. The second referred to the line of the first, which had become a deletion, so the push got 422 each time. It now carries its content: `TestTheTwinOfAVanishedFileIsSentWithItsContent`.
+A `.gitignore` that vanished just as it was opened was an error too, and now counts as absent. That has no test.

@@ -297,13 +297,16 @@ func (f *folder) changes(_ context.Context, _, commit string) change {
 
 func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {
 	return func(yield func(loaded, error) bool) {
+		// A later file with the content of one that has vanished can't refer to that one's line.
+		vanished := idSet{}
 		for file, err := range files {
 			next := loaded{file: file}
-			if err == nil && wanted(file) {
+			if err == nil && (wanted(file) || (file.kind == regular && vanished[file.id])) {
 				next.content, err = f.reread(file)
 			}
 			if f.isLoose && errors.Is(err, errVanished) {
 				next.kind, err = deleted, nil // The push has announced its line.
+				vanished[file.id] = true
 			}
 			if errors.Is(err, errChanged) {
 				f.entries, f.changedDuringPush = nil, true

@@ -45,22 +45,30 @@ type FollowConfig struct {
 // new repositories under them until ctx ends. It deletes no repository. It
 // fails only if a path can't be opened at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
-	f := follower{FollowConfig: config}
+	f := follower{FollowConfig: config, now: time.Now}
 	if err := f.start(ctx); err != nil {
 		return err
 	}
 	pause := followEvery
 	for wait.Sleep(ctx, pause) {
-		began := time.Now()
-		changed := f.changed(ctx)
-		pause = max(followEvery, idleShare*time.Since(began))
-		f.push(ctx, changed)
+		pause = f.look(ctx)
 	}
 	return nil
 }
 
+// look pushes what has changed, and returns how long to rest. Only reading the disk counts for that, and no wait for the server.
+func (f *follower) look(ctx context.Context) (pause time.Duration) {
+	f.compare(ctx)
+	began := f.now()
+	changed := f.changed(ctx)
+	pause = max(followEvery, idleShare*f.now().Sub(began))
+	f.push(ctx, changed)
+	return pause
+}
+
 type follower struct {
 	FollowConfig
+	now func() time.Time
 	// known is by path.
 	known map[string]*followed
 	// askedAt is when the server was last asked what it has. survey has its answer, and what was pushed since.
@@ -154,10 +162,10 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 
 // compare replaces what the follower remembers of its pushes with what the server has.
 func (f *follower) compare(ctx context.Context) {
-	if time.Since(f.askedAt) < compareEvery {
+	if f.now().Sub(f.askedAt) < compareEvery {
 		return
 	}
-	f.askedAt = time.Now()
+	f.askedAt = f.now()
 	byName, fresh := map[string]api.Repo{}, newSurvey()
 	err := fresh.readList(ctx, f.Client, func(repo api.Repo) { byName[strings.ToLower(repo.Name)] = repo })
 	if err != nil {
@@ -175,9 +183,8 @@ func (f *follower) compare(ctx context.Context) {
 	}
 }
 
-// changed returns the sources that need a push.
+// changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
-	f.compare(ctx)
 	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
 	f.survey.remember(found.Sources)
 	f.survey.stopFollowingAllBut(found.Sources)

@@ -3,8 +3,10 @@ package gitpush
 import (
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 )
 
 func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
-	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
+	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}, now: time.Now}
 	require.NoError(t, f.start(t.Context()))
 	return f
 }
@@ -27,7 +29,7 @@ func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func
 		for _, state := range f.known {
 			state.retry = time.Time{}
 		}
-		f.push(t.Context(), f.changed(t.Context()))
+		f.look(t.Context())
 	}
 }
 
@@ -265,7 +267,7 @@ func TestAFollowerTakesNothingOfACloneThatIsBeingDeleted(t *testing.T) {
 			require.NoError(t, os.RemoveAll(site.Join(clone+"/.git")))
 			pushtest.Init(t, site.Join("other")) // So the folder is opened anew.
 			for range 2 {
-				f.push(t.Context(), f.changed(t.Context()))
+				f.look(t.Context())
 				require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"), "%s, the server hears: %v", clone, serverHears)
 				require.NoError(t, os.RemoveAll(site.Join("other")))
 				f.askedAt = time.Time{}
@@ -309,11 +311,11 @@ func TestAFollowerLeavesANoteOfAHiddenCloneUntilTheFolderIsNamed(t *testing.T) {
 func TestAFollowerRestsOnceTheServerHasItsNote(t *testing.T) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
 	f := newFollower(t, s, site.Path)
-	f.askedAt = time.Now().Add(time.Hour)
 	require.Empty(t, f.changed(t.Context()))
 	f.askedAt = time.Time{}
-	f.push(t.Context(), f.changed(t.Context()))
+	f.look(t.Context())
 	f.askedAt = time.Time{}
+	f.compare(t.Context())
 	require.Empty(t, f.changed(t.Context()))
 }
 
@@ -349,4 +351,20 @@ func TestAFolderIsNotFollowedWhileItsLinkPointsElsewhere(t *testing.T) {
 		look()
 		require.Equal(t, !cloneCameMeanwhile, s.Files("me/current")["loose"] == "2")
 	}
+}
+
+func TestASlowServerLengthensNoPause(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+	var requests atomic.Int64
+	s.Loses = func(*http.Request) bool {
+		requests.Add(1)
+		return false
+	}
+	f := newFollower(t, s, site.Path)
+	f.now = func() time.Time { return time.Unix(60*requests.Load(), 0) } // Each takes a minute, and nothing else takes any time.
+	f.askedAt = time.Time{}
+	site.Write(pushtest.Files{"a": "2"})
+	require.Equal(t, followEvery, f.look(t.Context()))
+	require.NotZero(t, f.askedAt)
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"))
 }

@@ -51,7 +51,9 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 		return nil
 	}
 	rules, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // It has just gone.
+	} else if err != nil {
 		return err
 	}
 	if ig.check == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -324,6 +326,30 @@ func TestFilesThatKeepVanishingDoNotStopAFolder(t *testing.T) {
 		push(t, s, source.Name, dir.Path)
 		require.Len(t, s.Files(source.Name), 3)
 	}
+}
+
+func TestTheTwinOfAVanishedFileIsSentWithItsContent(t *testing.T) {
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"a": "1"})
+	jobs := 0
+	addTwins := func() {
+		jobs++
+		job := fmt.Sprint("queue/", jobs)
+		dir.Write(files{job: job, "twin": job})
+		for _, path := range []string{job, "twin"} {
+			require.NoError(t, os.Chtimes(dir.Join(path), time.Time{}, time.Now().Add(-time.Hour)))
+		}
+	}
+	s.Loses = func(r *http.Request) bool {
+		if r.URL.Path == "/api/v1/blobs/missing" { // That comes between each listing and its upload.
+			assert.NoError(t, os.RemoveAll(dir.Join("queue")))
+		} else if r.Method == http.MethodGet {
+			addTwins()
+		}
+		return false
+	}
+	push(t, s, "o/r", dir.Path)
+	require.Contains(t, s.Files("o/r")["twin"], "queue/")
+	require.Len(t, s.Files("o/r"), 2)
 }
 
 func TestAFolderThatVanishesDuringItsPushChangesNothing(t *testing.T) {
