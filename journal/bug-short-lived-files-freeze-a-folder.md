@@ -14,3 +14,6 @@
 
 **Missed at first.** The same tester had identical files vanish. The second referred to the line of the first, which had become a deletion, so the push got 422 each time. It now carries its content: `TestTheTwinOfAVanishedFileIsSentWithItsContent`.
 A `.gitignore` that vanished just as it was opened was an error too, and now counts as absent. That has no test.
+
+**A leak that it made.** Reading the fix again showed that the old failure had been a guard. `rm -rf` of a followed folder can remove its `.gitignore` first, and a push that goes on past vanished files then published what was ignored: 30 files, on a real cluster.
+So for ten minutes after a follower has seen a `.gitignore` go from a folder that is still there, a vanished file fails the attempt, as before: `TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile`.

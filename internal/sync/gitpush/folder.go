@@ -27,12 +27,14 @@ const (
 	timestampGrain = 2 * time.Second
 	// restlessFor is how recently a file was written to count as one that may keep changing.
 	restlessFor = time.Minute
+	// deletionTime is longer than `rm -rf` takes for any folder.
+	deletionTime = 10 * time.Minute
 )
 
 // errChanged means that a folder changed between being listed and being sent.
 var errChanged = errors.New("it changed while it was being read")
 
-// errVanished is errChanged for a file that has gone from a folder that is still there.
+// errVanished is errChanged for a file that has gone, where a push may do without it.
 var errVanished = fmt.Errorf("%w, and is gone", errChanged)
 
 // errIgnored means that a rule above the folder that the user named leaves all of it out.
@@ -59,6 +61,11 @@ type folder struct {
 	changedDuringPush bool
 	// isLoose says that the last listing's commit doesn't stand for exact files, so its push may go without those that have vanished since.
 	isLoose bool
+	// rulesReadAt has when the .gitignore of each folder was last read.
+	rulesReadAt map[string]time.Time
+	// hasLostRules says that one of those has lately gone from a folder that is still there. If files vanish too, that folder may be
+	// halfway through its deletion, with files that were ignored until now. So no push goes on past a file that has vanished.
+	hasLostRules bool
 }
 
 type entry struct {
@@ -133,11 +140,30 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 		rules := &ignorer{top: ruleTop(named), skipped: skipped}
 		entries, err := f.listBelow(ctx, rules, named, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
+			f.noteRules(rules.entered)
 			return entries, err
 		}
 		skipped = append(skipped, rules.lastMatch)
 	}
 }
+
+// noteRules is given the folders whose .gitignore a listing has read.
+func (f *folder) noteRules(dirs []string) {
+	now, readAt := time.Now(), map[string]time.Time{}
+	for _, dir := range dirs {
+		readAt[dir] = now
+	}
+	f.hasLostRules = false
+	for dir, at := range f.rulesReadAt {
+		if readAt[dir].IsZero() && now.Sub(at) < deletionTime && isStillThere(dir) {
+			readAt[dir], f.hasLostRules = at, true
+		}
+	}
+	f.rulesReadAt = readAt
+}
+
+// isStillThere is for a folder that may be reached by a link, which the separator follows.
+func isStillThere(dir string) bool { return !isNoFolder(dir + string(filepath.Separator)) }
 
 // listBelow lists root, and closes rules. It fails with errIgnored if they leave out named.
 func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root string) (entries []entry, err error) {
@@ -268,7 +294,7 @@ func (f *folder) load(path string) ([]byte, blob.ID, error) {
 	full := filepath.Join(f.root, filepath.FromSlash(path))
 	content, err := os.ReadFile(full)
 	switch isGone := errors.Is(err, fs.ErrNotExist); {
-	case isGone && !isNoFolder(f.root+string(filepath.Separator)): // The separator follows a root that is a link.
+	case isGone && !f.hasLostRules && isStillThere(f.root):
 		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errVanished)
 	case isGone, len(content) > blob.MaxSize:
 		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errChanged)

@@ -193,7 +193,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 		state := f.known[source.Path]
 		if state == nil || !state.source.isReadAs(source) {
 			if state != nil {
-				source.keepClonesOf(state.source)
+				source.keepMemoryOf(state.source)
 			}
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
@@ -221,12 +221,12 @@ func (s *Source) isReadAs(other *Source) bool {
 	return s.earlierDivision == other.earlierDivision && slices.Equal(a.apart, b.apart) && slices.Equal(a.hiddenRepos, b.hiddenRepos)
 }
 
-// keepClonesOf hands on what another reading of the same plain folder has seen, which the server may not have yet.
-func (s *Source) keepClonesOf(earlier *Source) {
+// keepMemoryOf hands on what another reading of the same plain folder has seen, which the server may not have yet.
+func (s *Source) keepMemoryOf(earlier *Source) {
 	now, isPlain := s.tree.(*folder)
 	before, wasPlain := earlier.tree.(*folder)
 	if isPlain && wasPlain && s.Origin == earlier.Origin {
-		now.clones = before.clones
+		now.clones, now.rulesReadAt = before.clones, before.rulesReadAt
 	}
 }
 

@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
@@ -367,4 +369,28 @@ func TestASlowServerLengthensNoPause(t *testing.T) {
 	require.Equal(t, followEvery, f.look(t.Context()))
 	require.NotZero(t, f.askedAt)
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"))
+}
+
+func TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile(t *testing.T) {
+	site := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{".gitignore": ".env\ndeps/\n", ".env": "secret", "a": "1"})
+	for i := range 3 * maxAttempts {
+		path := fmt.Sprint("deps/", i)
+		site.Write(pushtest.Files{path: path})
+		require.NoError(t, os.Chtimes(site.Join(path), time.Time{}, time.Now().Add(-time.Hour))) // So each attempt asks the server for it.
+	}
+	s := pushtest.NewServer(t)
+	var deleted atomic.Int64
+	s.Loses = func(r *http.Request) bool {
+		// That request comes between each listing and its upload.
+		if _, err := os.Stat(site.Join(".gitignore")); err != nil && r.URL.Path == "/api/v1/blobs/missing" {
+			assert.NoError(t, os.Remove(site.Join(fmt.Sprint("deps/", deleted.Add(1)))))
+		}
+		return false
+	}
+	look := startFollower(t, s, site.Path)
+	require.NoError(t, os.Remove(site.Join(".gitignore")))
+	look()
+	look()
+	require.NotContains(t, s.Files("me/site"), ".env")
+	require.EqualValues(t, 2*maxAttempts, deleted.Load())
 }

@@ -34,6 +34,8 @@ type ignorer struct {
 	top string
 	// skipped are the rules that don't count.
 	skipped []rule
+	// entered are the folders whose rules it has read.
+	entered []string
 	// lastMatch is the rule that gave the last answer.
 	lastMatch rule
 	// scratch and the rest are set once git runs.
@@ -56,6 +58,7 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 	} else if err != nil {
 		return err
 	}
+	ig.entered = append(ig.entered, dir)
 	if ig.check == nil {
 		if err := ig.start(ctx); err != nil {
 			return fmt.Errorf("reading %s: %w", path, err)
