@@ -74,3 +74,16 @@ Not built: one gateway that writes for all would make the count constant, for an
 
 **That the objects caused the 1.4 s is not shown.** That run also began 10 s after every gateway had restarted, so each repository's first push read its tree from the store, and its catalogs had the long entries above.
 `spur_push_stage_seconds` now tells the three apart.
+
+## An idle cluster's store
+
+A tester saw one grow from 185 to 460 kB in 4 minutes. It is bounded, but high. The leader writes an entry four times a second, and a checkpoint of the catalog holds Pebble's write-ahead log, which grows until a memtable is full.
+Memtables double up to 32 MiB, the open log is uploaded whole each time, and about 30 checkpoints are within `--object-age`.
+
+One real catalog with the default ages ran for 44 hours on a virtual clock, with a store in memory, one repository, and four shards that committed an empty checkpoint every 5 minutes:
+
+| Hours | 2 | 4 | 8 | 12 | 16 | 20 to 44 |
+|---|---|---|---|---|---|---|
+| Checkpoints, MB | 80 | 173 | 319 | 302 | 579 | 580 |
+
+The archive stayed under 5 MB. A real `spur up` with short ages showed the same rise and fall for half an hour. A flush before each checkpoint would probably save most of it, for more compactions in a large catalog. It wasn't made.
