@@ -1,17 +1,19 @@
-# One damaged repository kept deleted content in the store and on disks
+# One damaged repository keeps deleted content
 
-This is mended for all that no damaged repository may need. A bundle that one may need stays whole, and that part is open.
+This is mended for the shards' disks. For bundles it is open: a fix was built, and undone because it lost content.
 
 **Found by** reading [the fix that keeps given-up bundles for every refill](bug-a-fork-never-healed-after-an-outage-of-bundles.md), of which it was the cost.
 
-**How it showed.** A bundle was given up, and its repository was then deleted. The bundle stayed in the store for as long as any other repository was damaged, and not four hours.
+**How it shows.** A bundle is given up, and its repository is then deleted. The bundle stays in the store for as long as any other repository is damaged, and not four hours.
 So did all that a replica had [rescued](bug-twins-wait-for-each-other.md), and the folders of [replicas that moved](bug-a-moved-replica-dropped-a-last-copy.md).
 
-**Cause.** A damaged repository may have named any of that content by id, and nothing said which.
+**Cause.** Any of that content may be what a damaged repository lacks. Only a bundle says which content it has, and it is kept because it can't be read.
 
-**Fix for bundles.** Only a bundle says which content it has, and it is kept because it can't be read. But the log knows which pushes name content by id. A repository can need another's bundle only if it has named some since that bundle was begun.
-So each repository's row has the epoch of its last such push, and the damaged ones are indexed by it. One that has lost a shard counts its last push of any kind. A bundle goes when those that it came with are healed or deleted, and that index has nothing after it.
-Each of these needs ends two passes of the log floor after the damage does, as all did together before. The catalog works this out alone, so nothing rests on what a replica remembers.
+**The fix for bundles that failed** (2035b899). Each repository's row had the epoch of its last push that named content by id. A bundle was held only by the repositories that it came with, and by damaged ones that had named content since it was begun.
+We took a repository that had sent all its content itself to need no other's bundle. To make an existing test pass, we changed its fork to name content, and so took out the very case that this gets wrong.
+
+A tester of the store then showed it, in 2 of 2 runs. A fork and its upstream each sent the same file. The fork's bundle was lost, and the upstream's was bad for a while. The upstream was deleted, its bundle was collected, and the fork never healed, as it had before.
+The fix was undone, and the test is as it was. Whether a bundle that can't be read has a repository's last copy can't be known, whatever that repository has named. So no rule can release it while one is damaged and keep every heal.
 
 | Also weighed | Why not |
 |---|---|
@@ -22,11 +24,9 @@ Each of these needs ends two passes of the log floor after the damage does, as a
 **Fix for disks.** What was rescued can be read, and a refill takes only what a damaged repository's tree names. So the process reads those trees, copies what they name, and removes the rest.
 It waits until both of the shard's checkpoints are good and past the last loss, asks again just before it removes anything, and keeps all if a tree or a needed blob can't be read.
 
-**What is open.** A bundle that a damaged repository may need stays with all that is in it, such as a file that this repository has since deleted. No fix can keep both promises for one that the store fails to give: it can't be
-rewritten without the deleted part, and removing it loses an acknowledged push. One that can be read again could be rewritten, which wasn't built. The alert for damaged repositories fires for as long as this lasts.
+An acknowledged push outranks the time in which deleted content goes. The alert for damaged repositories fires for as long as a bundle stays.
 
-**Tests.** `TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged`, `TestABundleStaysForEachDamagedRepositoryThatMayNeedIt`, `TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged`,
-`TestADonorIsTrimmedToWhatIsNeeded` and `TestTrimmingRemovesNoNeededContentThatItCannotRead`. `TestABundleLeavesThoughADamagedRepositoryHasNamedSomeContentSince` is expected to fail.
+**Tests.** `TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged`, `TestADonorIsTrimmedToWhatIsNeeded` and `TestTrimmingRemovesNoNeededContentThatItCannotRead`.
+`TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged` is expected to fail.
 
-**Cost.** Three to seven bytes in each repository's row, and a table, in log format 4. A process that has rescued content reads the trees of its shard's damaged repositories every five minutes.
-Deleted content that only happens to equal what a damaged repository has lost no longer stays for it.
+**Cost.** A process that has rescued content reads the trees of its shard's damaged repositories every five minutes.

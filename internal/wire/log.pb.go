@@ -3418,9 +3418,7 @@ type Damage struct {
 	// When it was marked as damaged, or zero before format 4.
 	MarkedEpoch uint64 `protobuf:"varint,4,opt,name=marked_epoch,json=markedEpoch,proto3" json:"marked_epoch,omitempty"`
 	// Shards still have what its pushes before this one published. It is zero after the loss of a shard, and before format 4.
-	FirstLost uint64 `protobuf:"varint,5,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
-	// Besides its own, it may need the kept bundles that were begun before this epoch. It is zero before format 4.
-	NeedsBefore   uint64 `protobuf:"varint,6,opt,name=needs_before,json=needsBefore,proto3" json:"needs_before,omitempty"`
+	FirstLost     uint64 `protobuf:"varint,5,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3486,13 +3484,6 @@ func (x *Damage) GetMarkedEpoch() uint64 {
 func (x *Damage) GetFirstLost() uint64 {
 	if x != nil {
 		return x.FirstLost
-	}
-	return 0
-}
-
-func (x *Damage) GetNeedsBefore() uint64 {
-	if x != nil {
-		return x.NeedsBefore
 	}
 	return 0
 }
@@ -3703,8 +3694,6 @@ type Repo struct {
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that accepted its last push, or the one after the unchanged_since of a later repeat.
 	Pushed uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
-	// No push after this epoch has named content by its id. It is zero until a push of format 4.
-	NamedContent uint64 `protobuf:"varint,41,opt,name=named_content,json=namedContent,proto3" json:"named_content,omitempty"`
 	// The pattern of links to its files: see api.WebURL.
 	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3842,13 +3831,6 @@ func (x *Repo) GetVersion() uint64 {
 func (x *Repo) GetPushed() uint64 {
 	if x != nil {
 		return x.Pushed
-	}
-	return 0
-}
-
-func (x *Repo) GetNamedContent() uint64 {
-	if x != nil {
-		return x.NamedContent
 	}
 	return 0
 }
@@ -5436,15 +5418,14 @@ const file_log_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\rR\athrough\"\xd6\x01\n" +
+	"\athrough\x18\x04 \x01(\rR\athrough\"\xb3\x01\n" +
 	"\x06Damage\x12!\n" +
 	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
 	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +
 	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\x12!\n" +
 	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\x12\x1d\n" +
 	"\n" +
-	"first_lost\x18\x05 \x01(\x04R\tfirstLost\x12!\n" +
-	"\fneeds_before\x18\x06 \x01(\x04R\vneedsBefore\"=\n" +
+	"first_lost\x18\x05 \x01(\x04R\tfirstLost\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +
@@ -5456,7 +5437,7 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xd5\x03\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xb0\x03\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5473,8 +5454,7 @@ const file_log_proto_rawDesc = "" +
 	"\rshards_shrunk\x18( \x01(\x04R\fshardsShrunk\x12\x16\n" +
 	"\x06source\x18\f \x01(\tR\x06source\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
-	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12#\n" +
-	"\rnamed_content\x18) \x01(\x04R\fnamedContent\x12\x17\n" +
+	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
 	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +

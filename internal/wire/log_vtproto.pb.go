@@ -3234,11 +3234,6 @@ func (m *Damage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NeedsBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsBefore))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.FirstLost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLost))
 		i--
@@ -3467,13 +3462,6 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.NamedContent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedContent))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.ShardsShrunk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsShrunk))
@@ -6116,9 +6104,6 @@ func (m *Damage) SizeVT() (n int) {
 	if m.FirstLost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLost))
 	}
-	if m.NeedsBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NeedsBefore))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6249,9 +6234,6 @@ func (m *Repo) SizeVT() (n int) {
 	}
 	if m.ShardsShrunk != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardsShrunk))
-	}
-	if m.NamedContent != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamedContent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14696,25 +14678,6 @@ func (m *Damage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsBefore", wireType)
-			}
-			m.NeedsBefore = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NeedsBefore |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15553,25 +15516,6 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardsShrunk |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamedContent", wireType)
-			}
-			m.NamedContent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NamedContent |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

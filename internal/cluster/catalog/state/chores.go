@@ -22,7 +22,7 @@ const (
 	// share a row, since a row for each took as long to write and delete as the chores did.
 	choreList
 	choreGiveUpDraft // sweep a roster away, if it is still a draft and has had no later part
-	choreEndNeed     // end a repository's need of the bundles that shards went on without
+	choreReleaseKept // let go of the bundles that shards went on without, if no repository has been damaged since
 )
 
 // choreTables are the tables of chores, one for each horizon.
@@ -104,8 +104,7 @@ func (t *txn) doChore(kind byte, target key, horizon uint64) {
 		t.giveUpDraft(string(target), horizon)
 	case choreForgetDamage:
 		t.forgetDamage(target, horizon)
-	case choreEndNeed:
-		t.delete(target)
-		t.needsEnded = true
+	case choreReleaseKept:
+		t.releaseKept()
 	}
 }

@@ -265,19 +265,14 @@ func (t *txn) markDamaged(repos []uint32, firstLost map[uint32]uint64) {
 	t.meta.LastLoss, t.meta.LastChange = t.meta.Epoch, t.meta.Epoch
 	for _, repo := range slices.Compact(slices.Sorted(slices.Values(repos))) {
 		row := &wire.Damage{ThroughPush: t.meta.LastPush}
-		earlier := t.damageRow(repo)
-		if earlier != nil && earlier.HealedEpoch == 0 {
+		if earlier := t.damageRow(repo); earlier != nil && earlier.HealedEpoch == 0 {
 			row.MarkedEpoch, row.FirstLost = earlier.MarkedEpoch, min(earlier.FirstLost, firstLost[repo])
 		} else if t.since(4) {
 			row.MarkedEpoch, row.FirstLost = t.meta.Epoch, firstLost[repo]
 		}
-		current := t.briefRepo(repo, now)
-		if t.since(4) {
-			t.moveNeed(repo, earlier, row, t.needOf(current, row))
-		}
 		t.put(damageKey(repo), row)
 		// A replica that replays the log must still get past the pushes of a deleted repository.
-		if current == nil {
+		if t.Repo(repo, now) == nil {
 			t.endDamage(repo)
 		}
 	}
@@ -366,8 +361,6 @@ func (t *txn) endDamage(repo uint32) {
 func (t *txn) forgetDamage(k key, through uint64) {
 	if row := (&wire.Damage{}); t.get(k, row) && row.HealedEpoch != 0 && row.HealedEpoch <= through {
 		t.delete(k)
-		if t.since(4) {
-			t.endNeedLater(readID(k[1:]), row)
-		}
+		t.releaseKeptLater()
 	}
 }

@@ -84,19 +84,10 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 
 // pushBundle accepts a push on shard 0, and returns what a replica that can't read it reports.
 func (h *history) pushBundle(name string, commit *wire.Commit) *wire.LostPush {
-	return h.acceptBundle(name, commit, true)
-}
-
-// pushNaming is pushBundle for a push that names content by its id.
-func (h *history) pushNaming(name, commit string) *wire.LostPush {
-	return h.acceptBundle(name, &wire.Commit{Id: commit}, false)
-}
-
-func (h *history) acceptBundle(name string, commit *wire.Commit, selfContained bool) *wire.LostPush {
 	before, bundle := h.repo(name), h.newObject("bundle")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 		Name: name, Repo: before.Id, PushNumber: before.Acknowledged.GetNumber(), Commit: commit, Replaces: commit.RefillOf != 0,
-		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)), SelfContained: selfContained,
+		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)), SelfContained: true,
 	}}})
 	return &wire.LostPush{Seq: h.Meta().LastPush, Repo: before.Id, Bundles: []string{bundle}}
 }
@@ -150,7 +141,7 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/upstream"), setPublic("o/fork"))
 	first, second := h.pushBundle("o/upstream", &wire.Commit{Id: "c1"}), h.pushBundle("o/upstream", &wire.Commit{Id: "c2"})
-	fork := h.pushNaming("o/fork", "c1")
+	fork := h.pushBundle("o/fork", &wire.Commit{Id: "c1"})
 	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}})
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/upstream"}}})
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{first}})
@@ -180,6 +171,19 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	for _, bundle := range offered {
 		h.view(func(v *View) { require.False(t, v.held(bundle)) })
 	}
+}
+
+func TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
+	knownbug.Expect(t, "a deleted repository's bundle that was given up stays in the store while any other repository is damaged")
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/deleted"), setPublic("o/damaged"))
+	deleted, damaged := h.pushBundle("o/deleted", &wire.Commit{Id: "c1"}), h.pushBundle("o/damaged", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{deleted.Seq, damaged.Seq}, LostPushes: []*wire.LostPush{deleted, damaged}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}})
+	for range 3 {
+		h.passFloor()
+	}
+	h.view(func(v *View) { require.False(t, v.held(deleted.Bundles[0])) })
 }
 
 func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {

@@ -45,9 +45,6 @@ func (t *txn) moveHorizons() {
 		}
 		m.LogFloor = floor
 	}
-	if t.needsEnded {
-		t.releaseKept()
-	}
 	if t.since(2) {
 		t.moveBundleHorizon()
 	}

@@ -179,9 +179,6 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		repo = t.create(c.Name)
 		t.setWord(repo, t.wordOf(repo))
 	}
-	if t.since(4) {
-		t.noteNaming(repo, c)
-	}
 	if t.since(2) {
 		repo.Pushed = t.meta.Epoch
 		if t.since(3) {

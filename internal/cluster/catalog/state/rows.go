@@ -53,7 +53,6 @@ const (
 	tableRenewal    = 'R'
 	tableDamage     = 'D'
 	tableKept       = 'A'
-	tableNeed       = 'X'
 	tableNode       = 'N'
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'

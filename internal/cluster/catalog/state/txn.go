@@ -27,8 +27,6 @@ type txn struct {
 	queued map[byte][]byte
 	// listRowsAdded counts the entry's new reader lists and their readers.
 	listRowsAdded int
-	// needsEnded says that some kept bundles may have become needless.
-	needsEnded bool
 	// serial counts the commands before the one that is running.
 	serial int
 	// before is the position and counters that the entry found.
