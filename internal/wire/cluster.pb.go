@@ -3932,7 +3932,7 @@ type NodeStatus struct {
 	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Shards  uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Serving uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
-	// The shards that no other process serves.
+	// The shards that no other process serves, or will once a surplus replica is dropped.
 	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
 	// Empty if this leader has had no report from it.
 	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`

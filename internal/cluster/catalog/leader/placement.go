@@ -31,7 +31,7 @@ type planner struct {
 	open []*node
 	// load counts each node's replicas, and restoring those that don't serve yet.
 	load, restoring map[*node]int
-	// want is the number of replicas, or of machines if that is less.
+	// want is the survey's wantedReplicas.
 	want    int
 	changes []*wire.Placement
 	// placed is the roster's, with this round's changes, and held lists each node's shards as the round began.
@@ -40,19 +40,14 @@ type planner struct {
 }
 
 func (s *survey) plan() (placements []*wire.Placement, forget []string) {
-	p := &planner{survey: s, load: map[*node]int{}, restoring: map[*node]int{}}
-	machines := map[string]bool{}
+	p := &planner{survey: s, want: s.wantedReplicas(), load: map[*node]int{}, restoring: map[*node]int{}}
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
-		if !logged.Draining && !s.lost(n) {
-			machines[logged.Machine] = true
-		}
 		if !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter {
 			p.open = append(p.open, n)
 		}
 	}
 	slices.SortStableFunc(p.open, func(a, b *node) int { return cmp.Compare(a.logged.Machine, b.logged.Machine) })
-	p.want = min(int(s.meta.Cluster.GetReplicas()), len(machines))
 	if len(p.open) == 0 {
 		return nil, nil
 	}
@@ -63,6 +58,17 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 		return p.changes, nil
 	}
 	return p.adjust()
+}
+
+// wantedReplicas returns the number of replicas, or of the machines that may hold one if that is less.
+func (s *survey) wantedReplicas() int {
+	machines := map[string]bool{}
+	for _, logged := range s.roster.layout.GetNodes() {
+		if !logged.Draining && !s.lost(s.roster.nodes[logged.Name]) {
+			machines[logged.Machine] = true
+		}
+	}
+	return min(int(s.meta.Cluster.GetReplicas()), len(machines))
 }
 
 func (s *survey) lost(n *node) bool {
@@ -179,7 +185,7 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 	if len(keep) == len(nodes) {
 		return true
 	}
-	if !slices.ContainsFunc(keep, func(n *node) bool { return p.standing(n, uint32(shard)) != current }) {
+	if !slices.ContainsFunc(keep, func(n *node) bool { return p.mayNeedAnother(n, uint32(shard)) }) {
 		for _, n := range nodes {
 			if !slices.Contains(keep, n) {
 				p.load[n]--
@@ -188,6 +194,11 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 		p.set(shard, keep)
 	}
 	return false
+}
+
+// mayNeedAnother reports whether a replica doesn't serve, or fails to stage a push, of which another may have the last good copy.
+func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
+	return p.standing(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
 }
 
 // roomiest returns the open node with the fewest replicas that shares no machine with others, or nil.

@@ -24,6 +24,8 @@ type farm struct {
 	machines, built int
 	// building holds the processes whose replicas don't serve yet.
 	building map[string]bool
+	// pushes is what every replica reports of the pending pushes.
+	pushes map[uint64]wire.PushState
 }
 
 func newFarm(t *testing.T, shards, replicas uint32) *farm {
@@ -54,7 +56,7 @@ func (f *farm) round() (changed bool) {
 		machines := map[string]bool{}
 		for _, name := range p.Nodes {
 			if !f.building[name] {
-				reports[name].Replicas = append(reports[name].Replicas, &wire.ReplicaReport{Shard: p.Shard})
+				reports[name].Replicas = append(reports[name].Replicas, &wire.ReplicaReport{Shard: p.Shard, Pushes: f.pushes})
 			}
 			machines[reports[name].Node.Machine] = true
 		}
@@ -227,4 +229,31 @@ func TestALostReplicaStaysListedUntilItsReplacementServes(t *testing.T) {
 		f.building = nil
 		f.settle(replicas)
 	}
+}
+
+func TestNoReplicaIsDroppedWhileThoseThatStayCannotReadAPush(t *testing.T) {
+	f := newFarm(t, 1, 2)
+	f.add(1, 1, 1)
+	f.settle(2)
+	f.lose(f.leader.roster.placed[0][0].logged.Machine)
+	f.pushes = map[uint64]wire.PushState{1: wire.PushState_FAILING}
+	f.settle(3)
+	f.pushes = map[uint64]wire.PushState{2: wire.PushState_UNDER_WAY}
+	f.settle(2)
+}
+
+func TestAReplicaThatIsAboutToBeDroppedIsNoCover(t *testing.T) {
+	servingAlone := func(f *farm) (names []string) {
+		s := &survey{Leader: f.leader, now: f.now, meta: f.meta}
+		for _, n := range withoutCover(s.serving(0), s.wantedReplicas()) {
+			names = append(names, n.name)
+		}
+		return names
+	}
+	f := newFarm(t, 1, 2)
+	f.add(1, 1)
+	f.settle(2)
+	require.Empty(t, servingAlone(f))
+	f.layout.Nodes[0].Draining = true
+	require.Contains(t, servingAlone(f), f.layout.Nodes[1].Name)
 }

@@ -129,14 +129,17 @@ func (s *survey) catchingUp(shard uint32) (reports []*wire.ReplicaReport) {
 }
 
 // isAtWork reports whether a replica has pushes under way, and none that fails.
-func isAtWork(replica *wire.ReplicaReport) (atWork bool) {
+func isAtWork(replica *wire.ReplicaReport) bool {
+	return reportsAny(replica, wire.PushState_UNDER_WAY) && !reportsAny(replica, wire.PushState_FAILING)
+}
+
+func reportsAny(replica *wire.ReplicaReport, wanted wire.PushState) bool {
 	for _, reported := range replica.GetPushes() {
-		if reported == wire.PushState_FAILING {
-			return false
+		if reported == wanted {
+			return true
 		}
-		atWork = atWork || reported == wire.PushState_UNDER_WAY
 	}
-	return atWork
+	return false
 }
 
 // visible returns the newest epoch at which searches won't have to wait for the log.

@@ -176,29 +176,42 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	for _, n := range v.Map().Nodes {
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version}
 	}
+	wanted := s.wantedReplicas()
 	for shard, nodes := range l.roster.placed {
-		var serving []*wire.ReplicaReport
-		var server *wire.NodeStatus
 		var outdated uint64
 		for _, n := range nodes {
 			byNode[n.name].Shards++
 			outdated = max(outdated, n.replicas[uint32(shard)].GetOutdatedBytes())
-			if s.standing(n, uint32(shard)) == current {
-				server = byNode[n.name]
-				server.Serving++
-				serving = append(serving, n.replicas[uint32(shard)])
-			}
 		}
-		if len(serving) == 1 {
-			server.ServingAlone++
+		serving := s.serving(uint32(shard))
+		var reports []*wire.ReplicaReport
+		for _, n := range serving {
+			byNode[n.name].Serving++
+			reports = append(reports, n.replicas[uint32(shard)])
 		}
-		addShard(status, serving)
+		for _, n := range withoutCover(serving, wanted) {
+			byNode[n.name].ServingAlone++
+		}
+		addShard(status, reports)
 		status.OutdatedBytes += outdated
 	}
 	for _, name := range slices.Sorted(maps.Keys(byNode)) {
 		status.Nodes = append(status.Nodes, byNode[name])
 	}
 	return status
+}
+
+// serving returns the nodes whose replicas of a shard are current.
+func (s *survey) serving(shard uint32) []*node {
+	return slices.DeleteFunc(slices.Clone(s.roster.placed[shard]), func(n *node) bool { return s.standing(n, shard) != current })
+}
+
+// withoutCover returns those of a shard's serving nodes that can't be spared. If only one replica is wanted, any other is about to be dropped.
+func withoutCover(serving []*node, wanted int) []*node {
+	if len(serving) == 1 || wanted == 1 {
+		return serving
+	}
+	return nil
 }
 
 func addShard(status *wire.ClusterStatus, serving []*wire.ReplicaReport) {
