@@ -19,6 +19,8 @@ Under `spur up` a plain `rm -rf` was enough, since that removed `.git` first and
 | As repositories of their own | [Built, and undone](bug-nested-repositories-are-left-out.md) |
 | In the source | Chosen. It has 4,400 bytes, and readers don't see it. |
 
+**Missed at first.** A tester of the fixes to pushing divided the folder, and deleted its stale repository. The part that held the former clone had left it out by that repository's note, and had written none. A push now notes all that it leaves out: `TestAFormerCloneIsNamedAndJoinsNoPartOfADividedFolder`.
+
 ## What is left, and why
 
 A push has two inputs: the disk, and what the server shows its token. In each case below, a history with a private clone and a harmless one end with the same inputs. No rule can push one and refuse the other, and refusing both refuses every plain folder that gains a file.
@@ -26,12 +28,12 @@ A push has two inputs: the disk, and what the server shows its token. In each ca
 | With a clone | The same inputs, with none |
 |---|---|
 | It came and lost its `.git` between two pushes, or was moved and lost it, or is being copied in with `.git` last | Those files were copied there |
-| It was pushed by its own path, and the token can only push | The same. Such a token must learn nothing of other owners' repositories, and the clone may be anyone's. |
+| It was pushed by its own path, or noted by another folder, and the token can only push | The same. Such a token must learn nothing of other owners' repositories, and the clone may be anyone's. |
 | The push that saw it, or that divided the folder, failed, or a restore lost it | That push never ran, and the files were added |
 | It took the folder's own path and was refused, by a process that has ended | The folder's files were replaced. A note of the refusal would have another source change the repository, and would freeze the folder when it is put back. |
 | An earlier release divided the folder, and the clones' repositories were deleted | It was never divided |
 
-Two cases are limits of the note, and not of what can be known. It holds 3,800 bytes, and refusing a folder with more clones would stop pushes that leave them all out. And a token that can only push would drop a repository's links by writing it.
+Three cases are limits of the note, and not of what can be known. The listing enters no ignored folder, so it notes no clone there. The note holds 3,800 bytes, and refusing a folder with more clones would stop pushes that leave them all out. And a token that can only push would drop a repository's links by writing it.
 
 **Tests.** `TestACloneThatAPushHasLeftOutStaysOutWithoutItsGitFolder`, `TestAFollowerTakesNothingOfACloneThatIsBeingDeleted`, and the others of `clones_test.go`.
 Marked: `TestACloneThatTheServerHasNoNoteOfJoinsNoPlainFolder`, `TestACloneThatWasRefusedAtAFoldersPathStaysRefusedWithoutItsGitFolder`, `TestADivisionThatTheServerHasLostStillHolds`.

@@ -16,4 +16,4 @@
 A `.gitignore` that vanished just as it was opened was an error too, and now counts as absent. That has no test.
 
 **A leak that it made.** Reading the fix again showed that the old failure had been a guard. `rm -rf` of a followed folder can remove its `.gitignore` first, and a push that goes on past vanished files then published what was ignored: 30 files, on a real cluster.
-So for ten minutes after a follower has seen a `.gitignore` go from a folder that is still there, a vanished file fails the attempt, as before: `TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile`.
+Failing the attempt again at such times mended only that case. It gave way to [keeping the lost rules](bug-deleted-folder-publishes-ignored-files.md).

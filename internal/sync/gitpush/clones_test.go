@@ -117,6 +117,10 @@ func TestAFormerCloneIsNamedAndJoinsNoPartOfADividedFolder(t *testing.T) {
 	pushtest.Init(t, src.Join("tool"))
 	pushUnnamed(t, s, src.Path)
 	require.Equal(t, files{"a": "1"}, s.Files("src/lib"))
+
+	require.NoError(t, s.Client.DeleteRepo(t.Context(), "me/src"))
+	pushUnnamed(t, s, src.Path)
+	require.Equal(t, files{"a": "1"}, s.Files("src/lib"), "once the repository that first noted it is deleted")
 }
 
 func TestAFormerClonesPathIsPlainAgainOnceItHasGoneOrTheRepositoryIsNamed(t *testing.T) {
@@ -175,6 +179,19 @@ func TestACloneThatTheServerHasNoNoteOfJoinsNoPlainFolder(t *testing.T) {
 		"pushed by its own path, which the token can't see": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
 			push(t, s, "its/own", src.Join(clone))
 			s.PushOnly = true
+		},
+		"noted by another folder, which the token doesn't look up": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
+			source, err := gitpush.Open(src.Join(".."))
+			require.NoError(t, err)
+			source.Name = "the/above"
+			_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+			require.NoError(t, err)
+			s.PushOnly = true
+		},
+		"it lay in an ignored folder": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
+			src.Write(files{".gitignore": ".deps/"})
+			pushUnnamed(t, s, src.Path)
+			require.NoError(t, os.Remove(src.Join(".gitignore")))
 		},
 		"restored": func(t *testing.T, s *pushtest.Server, src pushtest.Dir) {
 			restore := s.Backup()

@@ -27,8 +27,6 @@ const (
 	timestampGrain = 2 * time.Second
 	// restlessFor is how recently a file was written to count as one that may keep changing.
 	restlessFor = time.Minute
-	// deletionTime is longer than `rm -rf` takes for any folder.
-	deletionTime = 10 * time.Minute
 )
 
 // errChanged means that a folder changed between being listed and being sent.
@@ -61,11 +59,7 @@ type folder struct {
 	changedDuringPush bool
 	// isLoose says that the last listing's commit doesn't stand for exact files, so its push may go without those that have vanished since.
 	isLoose bool
-	// rulesReadAt has when the .gitignore of each folder was last read.
-	rulesReadAt map[string]time.Time
-	// hasLostRules says that one of those has lately gone from a folder that is still there. If files vanish too, that folder may be
-	// halfway through its deletion, with files that were ignored until now. So no push goes on past a file that has vanished.
-	hasLostRules bool
+	rules   ruleMemory
 }
 
 type entry struct {
@@ -130,36 +124,21 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 	named := cmp.Or(f.foundUnder, f.root)
 	below, _ := filepath.Rel(named, f.root) // Both are absolute.
 	// The work tree that holds it may lie at the far end of a link.
-	if resolved, err := filepath.EvalSymlinks(named); err == nil && ruleTop(resolved) != resolved {
+	if resolved, err := filepath.EvalSymlinks(named); err == nil && f.rules.topOf(resolved) != resolved {
 		named = resolved
 	}
 	root := filepath.Join(named, below)
+	f.rules.forgetGoneFolders()
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
 	var skipped []rule
 	for {
-		rules := &ignorer{top: ruleTop(named), skipped: skipped}
+		rules := &ignorer{top: f.rules.topOf(named), skipped: skipped, memory: &f.rules}
 		entries, err := f.listBelow(ctx, rules, named, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
-			f.noteRules(rules.entered)
 			return entries, err
 		}
 		skipped = append(skipped, rules.lastMatch)
 	}
-}
-
-// noteRules is given the folders whose .gitignore a listing has read.
-func (f *folder) noteRules(dirs []string) {
-	now, readAt := time.Now(), map[string]time.Time{}
-	for _, dir := range dirs {
-		readAt[dir] = now
-	}
-	f.hasLostRules = false
-	for dir, at := range f.rulesReadAt {
-		if readAt[dir].IsZero() && now.Sub(at) < deletionTime && isStillThere(dir) {
-			readAt[dir], f.hasLostRules = at, true
-		}
-	}
-	f.rulesReadAt = readAt
 }
 
 // isStillThere is for a folder that may be reached by a link, which the separator follows.
@@ -237,16 +216,16 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 	return entries, err
 }
 
-// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git. It remembers any that it sees.
+// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git. It remembers each, since the repository that told of it may be deleted.
 func (f *folder) isApart(relative string) bool {
 	if f.withWorkTrees || relative == "." {
 		return false
 	}
 	path := filepath.Join(f.root, relative)
-	if isRepo(path) {
+	if isRepo(path) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path) {
 		f.clones.add(relative)
 	}
-	return f.clones.has(relative) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path)
+	return f.clones.has(relative)
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin
@@ -294,7 +273,7 @@ func (f *folder) load(path string) ([]byte, blob.ID, error) {
 	full := filepath.Join(f.root, filepath.FromSlash(path))
 	content, err := os.ReadFile(full)
 	switch isGone := errors.Is(err, fs.ErrNotExist); {
-	case isGone && !f.hasLostRules && isStillThere(f.root):
+	case isGone && isStillThere(f.root):
 		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errVanished)
 	case isGone, len(content) > blob.MaxSize:
 		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errChanged)

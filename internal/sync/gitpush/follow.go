@@ -226,7 +226,7 @@ func (s *Source) keepMemoryOf(earlier *Source) {
 	now, isPlain := s.tree.(*folder)
 	before, wasPlain := earlier.tree.(*folder)
 	if isPlain && wasPlain && s.Origin == earlier.Origin {
-		now.clones, now.rulesReadAt = before.clones, before.rulesReadAt
+		now.clones, now.rules = before.clones, before.rules
 	}
 }
 

@@ -1,17 +1,17 @@
 package gitpush
 
 import (
-	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
@@ -372,25 +372,45 @@ func TestASlowServerLengthensNoPause(t *testing.T) {
 }
 
 func TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile(t *testing.T) {
-	site := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{".gitignore": ".env\ndeps/\n", ".env": "secret", "a": "1"})
-	for i := range 3 * maxAttempts {
-		path := fmt.Sprint("deps/", i)
-		site.Write(pushtest.Files{path: path})
-		require.NoError(t, os.Chtimes(site.Join(path), time.Time{}, time.Now().Add(-time.Hour))) // So each attempt asks the server for it.
-	}
-	s := pushtest.NewServer(t)
-	var deleted atomic.Int64
-	s.Loses = func(r *http.Request) bool {
-		// That request comes between each listing and its upload.
-		if _, err := os.Stat(site.Join(".gitignore")); err != nil && r.URL.Path == "/api/v1/blobs/missing" {
-			assert.NoError(t, os.Remove(site.Join(fmt.Sprint("deps/", deleted.Add(1)))))
+	for _, goesFirst := range []string{"site/.gitignore", "site/docs/.gitignore", ".gitignore", ".git"} {
+		for _, byLink := range []bool{false, true} {
+			s, work := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{
+				".git/HEAD": "", ".gitignore": "*.key", "site/.gitignore": ".env", "site/docs/.gitignore": "drafts/",
+				"site/a": "1", "site/a.key": "secret", "site/.env": "secret", "site/docs/drafts/d": "secret",
+			})
+			path := work.Join("site")
+			if byLink {
+				path = filepath.Join(pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), nil).Path, "site")
+				require.NoError(t, os.Symlink(work.Join("site"), path))
+			}
+			look := startFollower(t, s, path)
+			require.NoError(t, os.RemoveAll(work.Join(goesFirst)))
+			look()
+			work.Write(pushtest.Files{"site/a": "2", "site/tool/.git/HEAD": ""}) // So the folder is opened anew.
+			look()
+			require.Equal(t, "2", s.Files("me/site")["a"])
+			require.NotContains(t, slices.Collect(maps.Values(s.Files("me/site"))), "secret", "%s, by a link: %v", goesFirst, byLink)
 		}
-		return false
 	}
-	look := startFollower(t, s, site.Path)
-	require.NoError(t, os.Remove(site.Join(".gitignore")))
-	look()
-	look()
-	require.NotContains(t, s.Files("me/site"), ".env")
-	require.EqualValues(t, 2*maxAttempts, deleted.Load())
+}
+
+func TestRulesThatHaveGoneEndAfterAWhile(t *testing.T) {
+	work := pushtest.Folder(t, t.TempDir(), pushtest.Files{".git/HEAD": "", ".gitignore": "a", "site/.gitignore": "b", "site/a": "", "site/b": ""})
+	f := &folder{root: work.Join("site")}
+	count := func() int {
+		entries, err := f.list(t.Context())
+		require.NoError(t, err)
+		return len(entries)
+	}
+	require.Equal(t, 1, count())
+	require.NoError(t, os.RemoveAll(work.Join(".git")))
+	require.NoError(t, os.Remove(work.Join("site/.gitignore")))
+	require.Zero(t, count())
+
+	f.rules.top.missedAt = f.rules.top.missedAt.Add(-deletionTime)
+	for dir, file := range f.rules.files {
+		file.missedAt = file.missedAt.Add(-deletionTime)
+		f.rules.files[dir] = file
+	}
+	require.Equal(t, 2, count())
 }

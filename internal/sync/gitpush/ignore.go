@@ -34,8 +34,8 @@ type ignorer struct {
 	top string
 	// skipped are the rules that don't count.
 	skipped []rule
-	// entered are the folders whose rules it has read.
-	entered []string
+	// memory outlasts one listing.
+	memory *ruleMemory
 	// lastMatch is the rule that gave the last answer.
 	lastMatch rule
 	// scratch and the rest are set once git runs.
@@ -48,23 +48,33 @@ type ignorer struct {
 // enter reads a folder's rules. It must come before any question about what the folder holds.
 func (ig *ignorer) enter(ctx context.Context, dir string) error {
 	path := filepath.Join(dir, ignoreFile)
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
-		return nil
-	}
-	rules, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // It has just gone.
-	} else if err != nil {
+	rules, exist, err := readRules(path)
+	if err != nil {
 		return err
 	}
-	ig.entered = append(ig.entered, dir)
+	if exist {
+		ig.memory.keep(dir, rules)
+	} else if rules, exist = ig.memory.recall(dir); !exist {
+		return nil
+	}
 	if ig.check == nil {
 		if err := ig.start(ctx); err != nil {
 			return fmt.Errorf("reading %s: %w", path, err)
 		}
 	}
 	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): ig.withoutSkipped(path, plainRules(rules))})
+}
+
+func readRules(path string) (rules []byte, exist bool, err error) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+		return nil, false, nil
+	}
+	rules, err = os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil // It has just gone.
+	}
+	return rules, true, err
 }
 
 // withoutSkipped empties lines, so that the others keep their numbers.
