@@ -24,9 +24,12 @@ The fix was undone, and the test is as it was. Whether a bundle that can't be re
 **Fix for disks.** What was rescued can be read, and a refill takes only what a damaged repository's tree names. So the process reads those trees, copies what they name, and removes the rest.
 It waits until both of the shard's checkpoints are good and past the last loss, asks again just before it removes anything, and keeps all if a tree or a needed blob can't be read.
 
+The first version took a blob to be kept if a segment that stayed listed it. The same tester then had it remove a good copy beside one with a bad bit, so that a repository never healed.
+Now a segment goes only once each needed blob has been read back from those that stay, new copies included. A rescue had trusted its folder's lists in the same way, and reads too.
+
 An acknowledged push outranks the time in which deleted content goes. The alert for damaged repositories fires for as long as a bundle stays.
 
-**Tests.** `TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged`, `TestADonorIsTrimmedToWhatIsNeeded` and `TestTrimmingRemovesNoNeededContentThatItCannotRead`.
+**Tests.** `TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged`, `TestADonorIsTrimmedToWhatIsNeeded`, `TestABadCopyDoesNotStandForAGoodOne` and `TestTrimmingRemovesNoNeededContentThatItCannotRead`.
 `TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged` is expected to fail.
 
 **Cost.** A process that has rescued content reads the trees of its shard's damaged repositories every five minutes.

@@ -42,23 +42,26 @@ func (d *Donor) Need(id blob.ID) {
 	}
 }
 
-// Trim copies what is needed out of the segments that have anything else. Then it
-// removes them, and the folder if that is all, unless mayRemove says no by then.
+// Trim copies what is needed out of the segments that have anything else. Then it removes them, and the folder if that is all,
+// unless mayRemove says no by then. A segment goes only once each needed blob that it lists has been read from those that stay.
 func (d *Donor) Trim(ctx context.Context, mayRemove func() bool) error {
-	var staying, mixed, emptied segments
+	var mixed, emptied segments
+	isMixed := map[disk.Path]bool{}
 	for _, seg := range d.segments {
-		if len(d.neededIn(seg)) == int(seg.Len()) {
-			staying = append(staying, seg)
-		} else {
-			mixed = append(mixed, seg)
+		if len(d.neededIn(seg)) < int(seg.Len()) {
+			mixed, isMixed[d.paths[seg]] = append(mixed, seg), true
+		}
+	}
+	staying := func() []disk.Path {
+		return slices.DeleteFunc(segmentFiles([]string{d.folder}), func(path disk.Path) bool { return isMixed[path] })
+	}
+	for _, seg := range mixed {
+		if _, err := copyToDonor(ctx, seg, lackedBy(ctx, staying(), d.neededIn(seg)), d.folder); err != nil {
+			return err
 		}
 	}
 	for _, seg := range mixed {
-		wanted := readersOf(slices.DeleteFunc(d.neededIn(seg), staying.has))
-		if _, err := copyToDonor(ctx, seg, wanted, d.folder); err != nil {
-			return err
-		}
-		if len(wanted) == 0 {
+		if len(lackedBy(ctx, staying(), d.neededIn(seg))) == 0 {
 			emptied = append(emptied, seg)
 		}
 	}

@@ -1,13 +1,18 @@
 package shard
 
 import (
+	"encoding/hex"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/disk"
 )
 
 // rescueInto adds a segment with some texts to a donor folder, and returns their ids.
@@ -78,4 +83,46 @@ func TestTrimmingRemovesNoNeededContentThatItCannotRead(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, good, 0o600))
 	require.Equal(t, ids[:1], inDonor(t, folder, ids[:1]))
+}
+
+// spoilText changes a bit of a segment, so that it opens and no longer gives a blob.
+func spoilText(t *testing.T, folder string, id blob.ID) {
+	path := segmentFiles([]string{folder})[0].Name
+	good, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for at := 0; at < len(good); at += disk.PageSize {
+		bad := slices.Clone(good)
+		bad[at] ^= 1
+		require.NoError(t, os.WriteFile(path, bad, 0o600))
+		opened := openSegments(folder)
+		lists := opened.has(id)
+		opened.release()
+		if lists && len(inDonor(t, folder, []blob.ID{id})) == 0 {
+			return
+		}
+	}
+	require.Fail(t, "no page has only text")
+}
+
+func TestABadCopyDoesNotStandForAGoodOne(t *testing.T) {
+	noise := make([]byte, 8*disk.PageSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
+	text := hex.EncodeToString(noise)
+	for name, useGoodCopy := range map[string]func(good, folder string, needed blob.ID){
+		"in a trim": func(good, folder string, needed blob.ID) {
+			require.NoError(t, RescueAll(good, folder))
+			trim(t, folder, always, needed)
+		},
+		"in a rescue": func(good, folder string, _ blob.ID) {
+			_, err := Rescue(t.Context(), good, t.TempDir(), folder)
+			require.NoError(t, err)
+		},
+	} {
+		folder, good := t.TempDir(), t.TempDir()
+		needed := rescueInto(t, folder, text)
+		spoilText(t, folder, needed[0])
+		rescueInto(t, good, text, "deleted\n")
+		useGoodCopy(good, folder, needed[0])
+		assert.Equal(t, needed, inDonor(t, folder, needed), name)
+	}
 }

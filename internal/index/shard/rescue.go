@@ -75,21 +75,19 @@ func (s *Shard) isPinned(id blob.ID) bool {
 	return s.pins[id] > 0
 }
 
-// rescue copies the blobs of some segments that don't stay, unless target has them.
+// rescue copies the blobs of some segments that don't stay, unless they can be read from target.
 func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blob.ID) bool, target string) (blobs int, err error) {
-	earlier := openSegments(target)
-	defer earlier.release()
 	for seg := range from {
 		var leaving []blob.ID
 		_ = locations.Guard(func() error { // What can't be listed can't be read either.
 			for doc := range seg.Len() {
-				if id := seg.Key(doc).ID; !stays(id) && !earlier.has(id) {
+				if id := seg.Key(doc).ID; !stays(id) {
 					leaving = append(leaving, id)
 				}
 			}
 			return nil
 		})
-		copied, err := copyToDonor(ctx, seg, readersOf(leaving), target)
+		copied, err := copyToDonor(ctx, seg, lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
 		blobs += copied
 		if err != nil {
 			return blobs, err
@@ -98,7 +96,22 @@ func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blo
 	return blobs, nil
 }
 
-// copyToDonor takes off the list, and copies into a donor folder, the wanted blobs that a segment has in good order.
+// lackedBy returns readers of those blobs that can't be read from some segments now. It opens each anew, so that no cache answers for a disk.
+func lackedBy(ctx context.Context, paths []disk.Path, ids []blob.ID) map[blob.ID]*classifier {
+	lacking := readersOf(ids)
+	for _, path := range paths {
+		if len(lacking) == 0 {
+			break
+		}
+		if seg, err := segment.Open(path); err == nil {
+			_ = readSegment(ctx, seg, lacking, func(*classifier) error { return nil }) // It fails only if ctx ends, and then leaves the rest lacking.
+			seg.Release()
+		}
+	}
+	return lacking
+}
+
+// copyToDonor copies into a donor folder the wanted blobs that a segment has in good order.
 // No new segment is made from two, which may have some of the same blobs, since one can't have any twice.
 func copyToDonor(ctx context.Context, from *segment.Segment, wanted map[blob.ID]*classifier, folder string) (blobs int, err error) {
 	copied := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
