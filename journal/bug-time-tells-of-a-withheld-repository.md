@@ -22,5 +22,5 @@ The code that took public locations out of a sight is gone.
 
 **Tests.** `TestShardsFileARepositoryAsPublicOnlyOnceItsEarlierPushesArePublished` for the catalog. For a shard, `TestWorkTellsNothingOfAWithheldRepository`, and `TestWorkTellsNothingOfALargeWithheldRepository`, which also asks at snapshots from before and from meanwhile.
 
-**Cost.** A repository that is made public while a push is pending has its locations [rewritten](bug-a-monorepos-stars-made-shards-missing.md) twice. Meanwhile it goes on ranking as private for its earlier readers, which a tester of the core noticed, and is **still open**: `TestAnOpeningRepositoryRanksAsPublic` is expected to fail. A public tier is what puts a location in every sight, and no way to rank it apart from that was built. A cursor keeps the order of its snapshot, as it does across any change of settings.
+**Cost.** A repository that is made public while a push is pending has its locations [rewritten](bug-a-monorepos-stars-made-shards-missing.md) twice. Meanwhile it goes on ranking as private for its earlier readers, which a tester of the core noticed, and is **still open**: `TestAnOpeningRepositoryRanksAsPublic` is expected to fail. The one attempt gave such a repository the last public tier. Its earlier readers then lost its results altogether, and `TestWorkTellsNothingOfALargeWithheldRepository` failed, since a tier is also what puts a location in a sight. It was undone. A tier of its own would change the format of runs, and the word has no bits left for the stars. A cursor keeps the order of its snapshot, as it does across any change of settings.
 An embargo that an earlier release began keeps its public word, and so stays in sight until it ends.
