@@ -6,8 +6,10 @@
 
 **Cause.** The status took every serving replica for cover.
 
-**Fix.** While only one replica is wanted, each host that serves a shard is needed.
+**Fix.** A replica that is draining is no cover, and with `--replicas 1` each host that serves a shard is needed.
 
-**Tests.** `TestAReplicaThatIsAboutToBeDroppedIsNoCover`, and the tester's script.
+The first fix asked whether only one replica was wanted just then. The tester beat it with a third machine that counted as lost a moment after the status.
 
-**Cost.** A drained machine is called needed for the half second until its replicas are dropped.
+**Tests.** `TestAReplicaThatIsAboutToBeDroppedIsNoCover`, and the tester's scripts.
+
+**Cost.** During a drain, the twins of the drained machine's replicas are called needed until the new ones serve.

@@ -31,7 +31,7 @@ type planner struct {
 	open []*node
 	// load counts each node's replicas, and restoring those that don't serve yet.
 	load, restoring map[*node]int
-	// want is the survey's wantedReplicas.
+	// want is the number of replicas, or of machines if that is less.
 	want    int
 	changes []*wire.Placement
 	// placed is the roster's, with this round's changes, and held lists each node's shards as the round began.
@@ -40,14 +40,19 @@ type planner struct {
 }
 
 func (s *survey) plan() (placements []*wire.Placement, forget []string) {
-	p := &planner{survey: s, want: s.wantedReplicas(), load: map[*node]int{}, restoring: map[*node]int{}}
+	p := &planner{survey: s, load: map[*node]int{}, restoring: map[*node]int{}}
+	machines := map[string]bool{}
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
+		if !logged.Draining && !s.lost(n) {
+			machines[logged.Machine] = true
+		}
 		if !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter {
 			p.open = append(p.open, n)
 		}
 	}
 	slices.SortStableFunc(p.open, func(a, b *node) int { return cmp.Compare(a.logged.Machine, b.logged.Machine) })
+	p.want = min(int(s.meta.Cluster.GetReplicas()), len(machines))
 	if len(p.open) == 0 {
 		return nil, nil
 	}
@@ -58,17 +63,6 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 		return p.changes, nil
 	}
 	return p.adjust()
-}
-
-// wantedReplicas returns the number of replicas, or of the machines that may hold one if that is less.
-func (s *survey) wantedReplicas() int {
-	machines := map[string]bool{}
-	for _, logged := range s.roster.layout.GetNodes() {
-		if !logged.Draining && !s.lost(s.roster.nodes[logged.Name]) {
-			machines[logged.Machine] = true
-		}
-	}
-	return min(int(s.meta.Cluster.GetReplicas()), len(machines))
 }
 
 func (s *survey) lost(n *node) bool {

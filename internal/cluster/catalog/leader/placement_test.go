@@ -245,15 +245,24 @@ func TestNoReplicaIsDroppedWhileThoseThatStayCannotReadAPush(t *testing.T) {
 func TestAReplicaThatIsAboutToBeDroppedIsNoCover(t *testing.T) {
 	servingAlone := func(f *farm) (names []string) {
 		s := &survey{Leader: f.leader, now: f.now, meta: f.meta}
-		for _, n := range withoutCover(s.serving(0), s.wantedReplicas()) {
+		for _, n := range s.withoutCover(s.serving(0)) {
 			names = append(names, n.name)
 		}
 		return names
 	}
 	f := newFarm(t, 1, 2)
-	f.add(1, 1)
+	f.add(1, 1, 1)
 	f.settle(2)
 	require.Empty(t, servingAlone(f))
-	f.layout.Nodes[0].Draining = true
-	require.Contains(t, servingAlone(f), f.layout.Nodes[1].Name)
+	twins := f.leader.roster.placed[0]
+	twins[0].logged.Draining = true
+	require.Equal(t, []string{twins[1].name}, servingAlone(f))
+
+	f = newFarm(t, 1, 1)
+	f.add(1, 1)
+	f.settle(1)
+	f.leader.roster.placed[0][0].logged.Draining = true
+	f.round() // The new replica is listed.
+	f.round() // It serves, and the old one is about to go.
+	require.Len(t, servingAlone(f), 2)
 }

@@ -176,7 +176,6 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	for _, n := range v.Map().Nodes {
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version}
 	}
-	wanted := s.wantedReplicas()
 	for shard, nodes := range l.roster.placed {
 		var outdated uint64
 		for _, n := range nodes {
@@ -189,7 +188,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 			byNode[n.name].Serving++
 			reports = append(reports, n.replicas[uint32(shard)])
 		}
-		for _, n := range withoutCover(serving, wanted) {
+		for _, n := range s.withoutCover(serving) {
 			byNode[n.name].ServingAlone++
 		}
 		addShard(status, reports)
@@ -206,10 +205,15 @@ func (s *survey) serving(shard uint32) []*node {
 	return slices.DeleteFunc(slices.Clone(s.roster.placed[shard]), func(n *node) bool { return s.standing(n, shard) != current })
 }
 
-// withoutCover returns those of a shard's serving nodes that can't be spared. If only one replica is wanted, any other is about to be dropped.
-func withoutCover(serving []*node, wanted int) []*node {
-	if len(serving) == 1 || wanted == 1 {
+// withoutCover returns those of a shard's serving nodes that can't be spared. A replica that
+// may be dropped at any moment is no cover: one that is draining, or either end of a sole replica's move.
+func (s *survey) withoutCover(serving []*node) []*node {
+	if len(serving) == 1 || s.meta.Cluster.GetReplicas() == 1 {
 		return serving
+	}
+	staying := slices.DeleteFunc(slices.Clone(serving), func(n *node) bool { return n.logged.GetDraining() })
+	if len(staying) == 1 {
+		return staying
 	}
 	return nil
 }
