@@ -10,6 +10,7 @@ The first costs at most an election, so it acts on little evidence. Whenever the
 A catalog whose store lacks the archive's newest object, or one of the last 32 pushes since, stands for election late. So a catalog on the real store takes over, however young the snapshot is.
 
 The second stops a catalog, so it needs more: the store lacks both of the archive's newest objects, and both the last bundle and the newest run of a later push. `spur adopt-store` overrules it.
+A push that changes no file doesn't count. At first its old tree stood for it, and a tester of this fix hid a snapshot behind 32 such pushes.
 
 | Option | Why not |
 |---|---|

@@ -60,10 +60,12 @@ func findAny(ctx context.Context, store objstore.Store, objects []string) error 
 
 // lastObjects returns the objects that stand for a push: its last bundle, and its tree's newest run. A snapshot from before
 // the push has neither, and a store seldom loses both. One alone proves too little, so it returns none unless all are among the given.
-func lastObjects(push *wire.Accept, among []string) (objects []string) {
-	if bundles := push.GetBundles(); len(bundles) > 0 {
-		objects = append(objects, bundles[len(bundles)-1].Object)
+func lastObjects(push *wire.Accept, among []string) []string {
+	bundles := push.GetBundles()
+	if len(bundles) == 0 {
+		return nil // It changed no file, so its tree is an earlier push's.
 	}
+	objects := []string{bundles[len(bundles)-1].Object}
 	if runs := push.GetCommit().GetTree(); len(runs) > 0 {
 		objects = append(objects, runs[len(runs)-1].Object)
 	}

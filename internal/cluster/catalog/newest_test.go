@@ -99,6 +99,21 @@ func TestALoneLeaderGoesOnWithASnapshotThatLacksNoPushAndThenRefusesTheOldStore(
 	})
 }
 
+func TestPushesThatChangeNoFileDoNotHideASnapshot(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		oldRun := &wire.Run{Object: c.upload(c.store, "tree")}
+		snapshot := c.snapshotBeforePush(0)
+		for i := range findsAtOnce {
+			unchanged := acceptOf(fmt.Sprint("o/r", i), "", oldRun)
+			unchanged.GetAccept().Bundles = nil
+			require.NoError(t, c.submitFrom(c.store, unchanged))
+		}
+		time.Sleep(youngAge)
+		c.members[0].remounted.Store(snapshot)
+		require.Error(t, c.pushInto(snapshot, "o/astray"))
+	})
+}
+
 func TestAPushWhoseTreeWasLetGoIsNotJudgedByItsBundleAlone(t *testing.T) {
 	push := acceptOf("o/a", "bundle", &wire.Run{Object: "older"}, &wire.Run{Object: "run"}).GetAccept()
 	require.Equal(t, []string{"bundle", "run"}, lastObjects(push, []string{"bundle", "run"}))
