@@ -6,6 +6,8 @@
 
 **Fix.** After 14 seconds the leader answers that the object store is too slow, and the push gets that with its 503.
 
+That mends only about half of them. A tester of the whole release ran the same store, and the rest still said `no catalog answered`. The likely cause, by reading only, is that the gateway's 15 seconds also cover its own look for the marker, and so end before the leader's 14.
+
 The refusal itself stays, as a cost of the checks: a store must answer a `HEAD` in under about 4 seconds. An earlier check of the marker can't stand for the first, since that let a push into a store that was swapped and swapped back.
 Two rounds, each with the marker and the objects side by side, would be as sound as three. They would double the requests for a large checkpoint and still fail the tester's store half of the time, so they weren't built.
 
