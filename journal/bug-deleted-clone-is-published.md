@@ -20,6 +20,7 @@ Under `spur up` a plain `rm -rf` was enough, since that removed `.git` first and
 | In the source | Chosen. It has 4,400 bytes, and readers don't see it. |
 
 **Missed at first.** A tester of the fixes to pushing divided the folder, and deleted its stale repository. The part that held the former clone had left it out by that repository's note, and had written none. A push now notes all that it leaves out: `TestAFormerCloneIsNamedAndJoinsNoPartOfADividedFolder`.
+Another tester then had a follower's old copy of a note renew itself, after the clone had gone. Each push now replaces that copy: `TestPlainFilesMayTakeThePathOfACloneThatAFollowerFoundGone`.
 
 ## What is left, and why
 

@@ -13,3 +13,6 @@ Keeping the rules for as long as the process runs would leave files unindexed, u
 **Tests.** `TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile`, `TestRulesThatHaveGoneEndAfterAWhile`.
 
 **Cost.** Removing a `.gitignore` takes ten minutes to have effect under `spur up`; emptying it doesn't. What a deletion has left after ten minutes, or at a restart, is taken as it lies, as is any folder whose rules were removed.
+In those minutes the follower also takes out again what a `spur push` has sent.
+
+**Missed at first.** Another tester removed a `.gitignore` with a `!` rule, which then went on letting in files that the top's rules left out. While any rule is recalled, the folder is now listed by the present rules too, and a file must pass both: `TestARuleThatHasGoneLetsNoFileIn`.

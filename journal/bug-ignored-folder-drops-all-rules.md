@@ -11,3 +11,5 @@
 **Test.** `TestOnlyTheRulesThatIgnoreANamedFolderAreSkipped`.
 
 **Cost.** One more run of git for each line that is skipped, in each listing. Files that the other rules ignore leave the index, which is an upgrade step.
+
+**Missed at first.** A tester of the fixes to pushing had both `dist/` and `dist/*`, and the second emptied the repository. In a folder that is ignored, a rule above that matches any name is now skipped too.

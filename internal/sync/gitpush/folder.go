@@ -120,19 +120,37 @@ func (f *folder) scan(ctx context.Context) (string, error) {
 }
 
 // list returns the files that no .gitignore leaves out, be it in the folder or above it.
+// Rules that have lately gone can only leave out more, though a "!" among them would let a file in.
 func (f *folder) list(ctx context.Context) ([]entry, error) {
+	f.rules.forgetGoneFolders()
+	f.rules.wasUsed = false
+	entries, err := f.listWith(ctx, &f.rules)
+	if err != nil || !f.rules.wasUsed {
+		return entries, err
+	}
+	byPresentRules, err := f.listWith(ctx, &ruleMemory{})
+	if err != nil {
+		return nil, err
+	}
+	isLetIn := map[string]bool{}
+	for _, e := range byPresentRules {
+		isLetIn[e.path] = true
+	}
+	return slices.DeleteFunc(entries, func(e entry) bool { return !isLetIn[e.path] }), nil
+}
+
+func (f *folder) listWith(ctx context.Context, memory *ruleMemory) ([]entry, error) {
 	named := cmp.Or(f.foundUnder, f.root)
 	below, _ := filepath.Rel(named, f.root) // Both are absolute.
 	// The work tree that holds it may lie at the far end of a link.
-	if resolved, err := filepath.EvalSymlinks(named); err == nil && f.rules.topOf(resolved) != resolved {
+	if resolved, err := filepath.EvalSymlinks(named); err == nil && memory.topOf(resolved) != resolved {
 		named = resolved
 	}
 	root := filepath.Join(named, below)
-	f.rules.forgetGoneFolders()
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
 	var skipped []rule
 	for {
-		rules := &ignorer{top: f.rules.topOf(named), skipped: skipped, memory: &f.rules}
+		rules := &ignorer{top: memory.topOf(named), skipped: skipped, memory: memory}
 		entries, err := f.listBelow(ctx, rules, named, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
 			return entries, err
@@ -148,6 +166,9 @@ func isStillThere(dir string) bool { return !isNoFolder(dir + string(filepath.Se
 func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root string) (entries []entry, err error) {
 	defer func() { err = errors.Join(err, rules.close()) }()
 	ignored, err := rules.enterParents(ctx, rules.top, named)
+	if err == nil && !ignored && len(rules.skipped) > 0 {
+		ignored, err = rules.ignoresAllIn(named)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -142,6 +142,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 		source.takeNote(result.Origin)
 		*state = followed{source: source, pushed: result.Commit, without: source.noteOfClones()}
 		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
+		f.survey.replaceClones(source.Origin.Place, result.Origin.Without)
 		f.survey.followed[source.Origin.Place] = !source.IsGit()
 		return true
 	}

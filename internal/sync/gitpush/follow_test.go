@@ -313,9 +313,8 @@ func TestAFollowerLeavesANoteOfAHiddenCloneUntilTheFolderIsNamed(t *testing.T) {
 func TestAFollowerRestsOnceTheServerHasItsNote(t *testing.T) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
 	f := newFollower(t, s, site.Path)
+	f.look(t.Context()) // The note has the folder opened anew, once.
 	require.Empty(t, f.changed(t.Context()))
-	f.askedAt = time.Time{}
-	f.look(t.Context())
 	f.askedAt = time.Time{}
 	f.compare(t.Context())
 	require.Empty(t, f.changed(t.Context()))
@@ -413,4 +412,27 @@ func TestRulesThatHaveGoneEndAfterAWhile(t *testing.T) {
 		f.rules.files[dir] = file
 	}
 	require.Equal(t, 2, count())
+}
+
+func TestARuleThatHasGoneLetsNoFileIn(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{
+		".gitignore": "*.env", "sub/.gitignore": "*\n!*.env\n!*.go", "sub/sample.env": "1", "sub/a.go": "1", "sub/key": "secret",
+	})
+	look := startFollower(t, s, site.Path)
+	require.NoError(t, os.Remove(site.Join("sub/.gitignore")))
+	site.Write(pushtest.Files{"sub/prod.env": "secret"})
+	look()
+	require.Equal(t, pushtest.Files{".gitignore": "*.env", "sub/a.go": "1"}, s.Files("me/site"))
+}
+
+func TestPlainFilesMayTakeThePathOfACloneThatAFollowerFoundGone(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
+	f := newFollower(t, s, site.Path)
+	f.askedAt = time.Time{}
+	f.look(t.Context())
+	require.NoError(t, os.RemoveAll(site.Join(".deps/x")))
+	f.look(t.Context())
+	site.Write(pushtest.Files{".deps/x/b": "2"})
+	f.look(t.Context())
+	require.Equal(t, pushtest.Files{"a": "1", ".deps/x/b": "2"}, s.Files("me/site"))
 }

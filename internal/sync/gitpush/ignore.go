@@ -145,6 +145,12 @@ func (ig *ignorer) ignoresFolder(dir string) (bool, error) {
 	return ig.nextAnswer()
 }
 
+// ignoresAllIn reports a rule such as "dist/*", by asking about a name that no other would match.
+func (ig *ignorer) ignoresAllIn(dir string) (bool, error) {
+	kept, err := ig.keep(dir, []entry{{file: file{path: "anyNameAtAll"}}})
+	return len(kept) == 0, err
+}
+
 // keep returns those of a folder's files that aren't ignored. It asks about all at once, which saves a round trip for each.
 func (ig *ignorer) keep(root string, entries []entry) ([]entry, error) {
 	if ig.check == nil {

@@ -67,6 +67,7 @@ func TestOnlyTheRulesThatIgnoreANamedFolderAreSkipped(t *testing.T) {
 	for _, rules := range []map[string]string{
 		{".gitignore": ".env\ndist/\n"},
 		{".gitignore": "\uFEFF*\r\n.env\r\n"},
+		{".gitignore": "dist/\n**/dist/*\n.env\napp/dist/**\n"},
 		{".gitignore": "dist\n/app\n.env\ndist/"},
 		{".gitignore": "# The same line, in two files\n.env\n", "app/.gitignore": "\ndist\n"},
 	} {

@@ -15,6 +15,8 @@ type ruleMemory struct {
 	files map[string]remembered[[]byte]
 	// top is the highest folder whose rules have counted.
 	top remembered[string]
+	// wasUsed is set when a .gitignore is recalled.
+	wasUsed bool
 }
 
 type remembered[T any] struct {
@@ -44,7 +46,7 @@ func (m *ruleMemory) recall(dir string) (rules []byte, count bool) {
 	if !isKnown || !file.stillCounts() {
 		return nil, false
 	}
-	m.files[dir] = file
+	m.files[dir], m.wasUsed = file, true
 	return file.value, true
 }
 

@@ -68,6 +68,15 @@ func (s *survey) note(place string, repo *api.Repo) {
 	}
 }
 
+// replaceClones is given a plain folder's note after its push. The older one would bring back clones that the push found gone.
+func (s *survey) replaceClones(place, note string) {
+	delete(s.clonesIn, FolderOf(place))
+	if clones := pathsOfNote(note); len(clones) > 0 {
+		s.clonesIn[FolderOf(place)] = clones
+	}
+	clear(s.clonePaths) // The next search finds the others again.
+}
+
 // findClones adds to clonePaths from the notes of a folder's repositories. Only the folder's whole path gives those of its clones.
 func (s *survey) findClones(dir string) {
 	if len(s.clonesIn) == 0 {
