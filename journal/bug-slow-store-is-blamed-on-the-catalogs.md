@@ -14,3 +14,5 @@ Two rounds, each with the marker and the objects side by side, would be as sound
 **Test.** `TestAPushThatASlowStoreHoldsUpIsToldSo`.
 
 **Cost.** The checks have 14 seconds, where they had up to 15.
+
+The refusal itself is a known issue: `TestAPushLandsThoughEachRequestToTheStoreTakesSeconds` is expected to fail.
