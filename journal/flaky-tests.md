@@ -118,6 +118,13 @@ The tests that were new in the last changes had run only a few times each. We ra
 | `TestACloneThatTakesAFoldersPathDuringAPassGetsNoReaders`, 30 times of 300 | The model server replaced the folder while the client was still reading it. The client gave the push up, and the test removed its folders under the server | The server takes the whole push first, for every test that interferes with one. Then 0 of 300, and 10 of 10 without the fix that it tests |
 | No test that we could show, but whole fleets fell silent for 1 to 4 s at their first cut | To learn who had dialled, the harness read `/proc/net/tcp`, which lists every socket of the machine (15,000 when we looked). Each connection waited for that, and the leader takes a process for down after 3 s | It asks the kernel for the one socket |
 
+Two fault tests failed once each at a load average over 300, and are unchanged, since a mend would have widened a limit:
+
+- `TestWeakRegexes` got 503 where it wants `too_broad`. Neither shard process had answered within the default timeout. At loads under 220 it passed every time.
+- `TestTheCheckerCatchesAbandonedWritesThatLandLate` didn't get through its 400 pushes in three minutes.
+
+The tests of planted bugs depend on chance by design. The thinnest margin is that of the new reader who is held back in silence, which was caught 3 to 11 times in each of eight runs.
+
 ### Can a request of 1 ms be judged at its first answer?
 
 Three tests go through `harness.Unstalled`, which asks again after an answer that is late, differs, and says that it was cut short.
