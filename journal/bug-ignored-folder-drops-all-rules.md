@@ -13,3 +13,4 @@
 **Cost.** One more run of git for each line that is skipped, in each listing. Files that the other rules ignore leave the index, which is an upgrade step.
 
 **Missed at first.** A tester of the fixes to pushing had both `dist/` and `dist/*`, and the second emptied the repository. In a folder that is ignored, a rule above that matches any name is now skipped too.
+That question at first made git remember the folder as one with no rules, so its own `.gitignore` was passed over, as another tester found. A second git is now asked, and the test has such a file.

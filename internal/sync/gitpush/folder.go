@@ -167,7 +167,7 @@ func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root stri
 	defer func() { err = errors.Join(err, rules.close()) }()
 	ignored, err := rules.enterParents(ctx, rules.top, named)
 	if err == nil && !ignored && len(rules.skipped) > 0 {
-		ignored, err = rules.ignoresAllIn(named)
+		ignored, err = rules.ignoresAllIn(ctx, named)
 	}
 	if err != nil {
 		return nil, err

@@ -145,9 +145,16 @@ func (ig *ignorer) ignoresFolder(dir string) (bool, error) {
 	return ig.nextAnswer()
 }
 
-// ignoresAllIn reports a rule such as "dist/*", by asking about a name that no other would match.
-func (ig *ignorer) ignoresAllIn(dir string) (bool, error) {
-	kept, err := ig.keep(dir, []entry{{file: file{path: "anyNameAtAll"}}})
+// ignoresAllIn reports a rule above dir such as "dist/*", by asking about a name that no other would match.
+// It asks a git of its own, since one that has looked into dir takes no notice of dir's rules afterwards.
+func (ig *ignorer) ignoresAllIn(ctx context.Context, dir string) (ignored bool, err error) {
+	probe := &ignorer{top: ig.top, skipped: ig.skipped, memory: ig.memory}
+	defer func() { err = errors.Join(err, probe.close()) }()
+	if _, err := probe.enterParents(ctx, probe.top, dir); err != nil {
+		return false, err
+	}
+	kept, err := probe.keep(dir, []entry{{file: file{path: "anyNameAtAll"}}})
+	ig.lastMatch = probe.lastMatch
 	return len(kept) == 0, err
 }
 

@@ -73,6 +73,7 @@ func TestOnlyTheRulesThatIgnoreANamedFolderAreSkipped(t *testing.T) {
 	} {
 		top := writeFiles(t, rules)
 		pushtest.Folder(t, top, pushtest.Files{".git/HEAD": "", "app/dist/.env": "", "app/dist/index.js": ""})
+		pushtest.Folder(t, top, pushtest.Files{"app/dist/.gitignore": "key\nprivate/", "app/dist/key": "", "app/dist/private/a": ""}) // Its own rules count too.
 		require.Equal(t, []string{"index.js"}, listed(t, filepath.Join(top, "app/dist")), "%q", rules)
 	}
 }
