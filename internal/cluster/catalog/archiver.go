@@ -176,7 +176,11 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 		return err
 	}
 	if err := r.checkNotSwapped(ctx, a.marked.Load().StoreMarker); err != nil {
-		a.term = 0 // Nothing more goes to this store until it has been judged and marked again.
+		// Nothing more goes to this store until it has been judged and marked again. But a check that
+		// the process's stop cut short has found nothing, and closeLog makes its own.
+		if r.ctx.Err() == nil {
+			a.term = 0
+		}
 		return err
 	}
 	a.seen.archived.Store(&[]string{name})

@@ -90,6 +90,8 @@ type member struct {
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// onPut, if set, is told the kind of each object that it stores.
 	onPut atomic.Pointer[func(kind string)]
+	// afterPut, if set, is called once it has stored an object of the archive.
+	afterPut atomic.Pointer[func()]
 	// afterGet, if set, is told of each object that it has read.
 	afterGet atomic.Pointer[func(name string)]
 	// remounted, if set, has taken the place of the store that it started with.
@@ -267,6 +269,9 @@ func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64
 	}
 	if hook := s.m.onPut.Load(); hook != nil {
 		(*hook)(kind)
+	}
+	if hook := s.m.afterPut.Load(); hook != nil && cluster == objstore.Archive {
+		defer (*hook)()
 	}
 	return s.mounted().Put(ctx, cluster, kind, begun, data)
 }

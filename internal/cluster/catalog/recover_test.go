@@ -150,6 +150,25 @@ func TestAFollowerThatIsStoppedWithTheLeaderOutlastsTheClose(t *testing.T) {
 	})
 }
 
+func TestAStopIsCleanThoughItCutsShortACheckOfTheStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		only := c.members[0]
+		time.Sleep(3 * archiveEvery)
+		only.afterPut.Store(new(func() {
+			only.afterPut.Store(nil)
+			go func() { _ = only.stop() }() // Its result is checked below.
+			time.Sleep(time.Millisecond)
+		}))
+		time.Sleep(2 * archiveEvery)
+		require.Nil(t, only.afterPut.Load())
+		require.NoError(t, only.stop())
+
+		listing, err := archive.List(t.Context(), c.store)
+		require.NoError(t, err)
+		require.Equal(t, archive.Closed, listing.Newest().Kind)
+	})
+}
+
 func TestNewerCopiesThatArePutBackAfterARollbackLoseNothing(t *testing.T) {
 	for name, goOn := range map[string]func(*cluster){
 		"they are started":   func(*cluster) {},
