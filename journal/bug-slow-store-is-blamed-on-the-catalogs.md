@@ -11,8 +11,6 @@ That mends only about half of them. A tester of the whole release ran the same s
 The refusal itself stays, as a cost of the checks: a store must answer a `HEAD` in under about 4 seconds. An earlier check of the marker can't stand for the first, since that let a push into a store that was swapped and swapped back.
 Two rounds, each with the marker and the objects side by side, would be as sound as three. They would double the requests for a large checkpoint and still fail the tester's store half of the time, so they weren't built.
 
-**Test.** `TestAPushThatASlowStoreHoldsUpIsToldSo`.
+**Tests.** `TestAPushThatASlowStoreHoldsUpIsToldSo`. The refusal is a known issue: `TestAPushLandsThoughEachRequestToTheStoreTakesSeconds` is expected to fail.
 
 **Cost.** The checks have 14 seconds, where they had up to 15.
-
-The refusal itself is a known issue: `TestAPushLandsThoughEachRequestToTheStoreTakesSeconds` is expected to fail.

@@ -1,6 +1,8 @@
 # A snapshot of the store's disk passed for the store
 
-**How it showed.** The author of [the fix for copies](bug-leader-on-a-copy-of-the-store.md) left it open. A leader that was given a snapshot of the disk, or a replica that keeps `Last-Modified`, acknowledged pushes into it, as long as it was younger than `--snapshot-age`. Neither store then had every push.
+**Found by** the author of [the fix for copies](bug-leader-on-a-copy-of-the-store.md), which left it open.
+
+**How it showed.** A leader that was given a snapshot of the disk, or a replica that keeps `Last-Modified`, acknowledged pushes into it, as long as it was younger than `--snapshot-age`. Neither store then had every push.
 
 **Cause.** A snapshot has the marker with its stamps. It differs from the store only in what it lacks, and nothing looked for that but the archive's reach of the snapshot horizon, 6 minutes back.
 
@@ -25,5 +27,5 @@ The second must go on, since a lost object may cost only its repositories. So th
 
 **Tests.** Those of `catalog/newest_test.go`. `TestObjectsThatAreLostWithTheLeaderStopNoCatalog` deleted everything of the last 2 seconds, which made a snapshot, and wanted the cluster to go on. That is the bug, so it now spares one object, in three ways.
 
-**Cost.** Each check of the marker has up to two more `HEAD`s beside it, which add no wait. At first each push made its own, and a tester of the core counted 5,300 `HEAD`s for 1,500 pushes, where there had been 3,600. Pushes now share the checks, of which there are at most 100 a second, so under load a push waits up to 10 ms for each of its two. If the newest object of the archive, or both of the last push, are lost within a second, writes wait about 3 seconds for an election.
+**Cost.** Each check of the marker has up to two more `HEAD`s beside it, which add no wait. At first each push made its own, and a tester of the core counted 5,300 `HEAD`s for 1,500 pushes, where there had been 3,600. Pushes now share the checks, of which there are at most 100 a second, so under load a push waits up to 10 ms for each of its two. That fits the [19 ms more](cost-of-the-fixes.md) that a push was measured to take. If the newest object of the archive, or both of the last push, are lost within a second, writes wait about 3 seconds for an election.
 A store that really loses all that it took in its last 2 seconds or more, a push among it, now needs `spur adopt-store`.

@@ -14,7 +14,7 @@ and a row's cost is its difference from the row before. The fixes within a row w
 | fc32b09 | The mends of those, and bounds on a process's garbage | 6.15, 5.99, 6.16 (3.80, 3.49, 3.58) | 27.7, 29.0, 30.9 (27.4, 22.2, 26.5) | 63.2, 63.9, 66.0 (65.1, 62.2, 63.3) | 136, 140, 137 (135, 140, 138) | 306, 300, 306 (275, 245, 257) |
 | ebced97 | Tokens checked together, new budgets for pushes, pins for slow readers, the marker's stamps, opening repositories, long paths on disk | 6.14, 6.81, 6.33 (3.77, 3.66, 3.72) | 30.1, 32.8, 28.6 (26.5, 25.6, 26.7) | 63.2, 66.1, 65.7 (64.0, 62.6, 62.7) | 139, 151, 140 (138, 139, 140) | 307, 316, 310 (272, 261, 265) |
 | ddb0247 | The mends of those, and a look at the marker before the leader looks for objects | 5.94, 5.82, 6.48 (3.74, 3.68, 3.67) | 29.6, 27.6, 28.3 (27.3, 25.7, 26.2) | 63.6, 63.9, 65.6 (63.5, 65.0, 61.6) | 145, 137, 151 (139, 138, 130) | 301, 296, 318 (272, 257, 263) |
-| df063c3 | Shared checks of the store and of its newest objects, reading a push ahead, shares of large pushes' memory, the holds on given-up bundles | 5.84, 5.49, 6.26 (3.95, 3.89, 3.42) | 29.4, 27.9, 29.8 (29.3, 29.4, 25.3) | 83.4, 80.3, 83.8 (66.3, 62.6, 61.7) | 155, 150, 156 (143, 136, 134) | 300, 284, 319 (279, 267, 246) |
+| df063c3 | Shared checks of the store and of its newest objects, reading a push ahead, shares of large pushes' memory, the holds on given-up bundles (since undone) | 5.84, 5.49, 6.26 (3.95, 3.89, 3.42) | 29.4, 27.9, 29.8 (29.3, 29.4, 25.3) | 83.4, 80.3, 83.8 (66.3, 62.6, 61.7) | 155, 150, 156 (143, 136, 134) | 300, 284, 319 (279, 267, 246) |
 
 No search failed in any run. Sights are nearly all of a search's cost, and we kept them, since they close a leak.
 The last row's 19 ms on a push fit its two waits for a shared check of the store, at 10 ms each, though we didn't time that change alone. Unshared, those checks were 3.5 requests a push, and a backlog's slowest push took up to 16 s.
