@@ -16,3 +16,5 @@ Keeping the rules for as long as the process runs would leave files unindexed, u
 In those minutes the follower also takes out again what a `spur push` has sent.
 
 **Missed at first.** Another tester removed a `.gitignore` with a `!` rule, which then went on letting in files that the top's rules left out. While any rule is recalled, the folder is now listed by the present rules too, and a file must pass both: `TestARuleThatHasGoneLetsNoFileIn`.
+
+Those ten minutes are a known issue: `TestAFollowerTakesFilesOnceTheirGitignoreIsRemoved` is expected to fail.

@@ -181,6 +181,10 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 		if r.ctx.Err() == nil {
 			a.term = 0
 		}
+		if kind == archive.Closed {
+			// It would tell a recovery that this store lacks no write.
+			err = errors.Join(err, r.Store.Delete(ctx, name))
+		}
 		return err
 	}
 	a.seen.archived.Store(&[]string{name})

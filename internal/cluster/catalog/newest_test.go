@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,6 +49,22 @@ func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		snapshot, only := c.snapshotBeforePush(0), c.members[0]
+		only.onPut.Store(new(func(kind string) {
+			if strings.Contains(kind, string(archive.Closed)) {
+				only.remounted.Store(snapshot)
+			}
+		}))
+		require.NoError(t, only.stop())
+		require.NotNil(t, only.remounted.Load())
+		listing, err := archive.List(t.Context(), snapshot)
+		require.NoError(t, err)
+		require.NotEqual(t, archive.Closed, listing.Newest().Kind)
+	})
 }
 
 func TestACatalogOnASnapshotThatLacksOnlyTheLastPushLeavesTheLeadToAnother(t *testing.T) {

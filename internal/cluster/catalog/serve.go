@@ -122,7 +122,7 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })
 }
 
-// Identify implements wire.CatalogServer. A log that was rolled back lacks good tokens, so only Begin may refuse one.
+// Identify implements wire.CatalogServer.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
 	var witnessed bool
 	return readAfter(s, func(r *replica) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
@@ -412,6 +413,15 @@ func TestRulesThatHaveGoneEndAfterAWhile(t *testing.T) {
 		f.rules.files[dir] = file
 	}
 	require.Equal(t, 2, count())
+}
+
+func TestAFollowerTakesFilesOnceTheirGitignoreIsRemoved(t *testing.T) {
+	knownbug.Expect(t, "under spur up, a .gitignore that was removed still counts for ten minutes")
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{".gitignore": "b", "a": "1", "b": "2"})
+	look := startFollower(t, s, site.Path)
+	require.NoError(t, os.Remove(site.Join(".gitignore")))
+	look()
+	require.Equal(t, pushtest.Files{"a": "1", "b": "2"}, s.Files("me/site"))
 }
 
 func TestARuleThatHasGoneLetsNoFileIn(t *testing.T) {
