@@ -108,6 +108,7 @@ After that change `TestASoleReplicaIndexesLate` failed in two of four whole runs
 - **Spur had a fault too**, which could have done the same later in the minute: [reports went back alone to a silent gateway](bug-reports-return-alone.md).
 
 `starve` now moves the processes while the feeder still has content, waits until two new pushes are found whole and the cluster is healthy, and then cuts the content off. No assertion, limit or seed changed, and the load has those two pushes more.
+It then passed 20 of 20 runs on a busy machine. A second reader found it as strict as before. A stall of about 2 s in the starved process could still fail it.
 
 ## Under a load of 100 to 450
 

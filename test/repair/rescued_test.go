@@ -5,9 +5,12 @@ package repair
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // countSetAside counts those of some files whose content is in any folder that a process has set aside.
@@ -102,5 +106,36 @@ func TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed(t *testing.T) {
 
 	c.pushFull("o/damaged", "3", w["o/damaged"])
 	c.awaitSetAside(drained, nil, w["o/damaged"])
+	c.requireAll(w)
+}
+
+func TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a last copy heals nothing while it is set aside by a process that no longer holds its shard")
+	c := launchOn(t, 1, 2, 1, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	segments := c.firstShardFiles(".seg")
+	holder, former := c.Members(harness.Shard)[0], c.Members(harness.Shard)[1]
+	if !strings.HasPrefix(segments[0], holder.Dir) {
+		holder, former = former, holder
+	}
+	former.Kill()
+	require.NoError(t, os.CopyFS(aside.Rescued(filepath.Join(former.Dir, "shard-0")), os.DirFS(filepath.Join(holder.Dir, "shard-0"))))
+	c.flip(c.copies(segments...)...)
+	holder.Kill()
+	require.NoError(t, os.RemoveAll(holder.Dir))
+	holder.Start()
+	damaged := func() int {
+		page, err := c.admin.Search(t.Context(), contract.Search{Query: "content:needle"})
+		if err != nil {
+			return -1
+		}
+		return len(page.Damaged)
+	}
+	require.Eventually(t, func() bool { return damaged() > 0 }, harness.Patience, time.Second, "nothing is damaged")
+	former.Start()
+
+	require.Eventually(t, func() bool { return damaged() == 0 }, 20*time.Second, time.Second, "repositories are still damaged")
 	c.requireAll(w)
 }
