@@ -132,3 +132,8 @@ Three tests go through `harness.Unstalled`, which asks again after an answer tha
 With shard processes frozen for 350 ms now and then, on a busy machine, it asked again 15 times in three runs of `TestPrivateRepositoriesChangeNoAnswer`, and all three passed. Such a first answer is right, since shards stop after 200 ms. So asking again stays.
 
 What it could hide is private code that makes searches slow by work that isn't counted. That would slow every answer, and a stall only some. So `TestPrivateCodeChangesNoAnswerOrStats` now also requires, for each query, one answer within 20 ms. They take 3 to 7 ms on a busy machine. Before there was any asking again, the test let 200 ms pass.
+
+## A second copy of an object
+
+`TestStoresUnderPrefixesAreApart` failed once in a whole run, and listed two objects where it had stored one. A `Put` that takes over 250 ms is made again under another name, and the store's contract allows the copy. The test was wrong to rule that out.
+It now names its objects itself, with `PutAs`, which sends them by the same code and makes no copy. Its assertions are unchanged.
