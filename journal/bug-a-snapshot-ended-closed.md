@@ -6,8 +6,8 @@
 
 **Cause.** The leader stores the archive's closing object first, and checks the store afterwards. When that check failed, the object stayed.
 
-**Fix.** A closing object is deleted if the check after it fails. A process that is killed between the two, or a store that refuses the deletion, still leaves it.
+**Fix.** A closing object is deleted if the check after it fails. By reading, it still stays if the process is killed between the two, the close's time has run out, the store refuses the deletion, or a slow `PUT` has left a second copy.
 
 **Tests.** `TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed`.
 
-**Cost.** If that check fails for another reason, such as a timeout, a later recovery may ask for `--accept-loss`.
+**Cost.** If that check fails for another reason, a later recovery may ask for `--accept-loss`.

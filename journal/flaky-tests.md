@@ -137,3 +137,4 @@ What it could hide is private code that makes searches slow by work that isn't c
 
 `TestStoresUnderPrefixesAreApart` failed once in a whole run, and listed two objects where it had stored one. A `Put` that takes over 250 ms is made again under another name, and the store's contract allows the copy. The test was wrong to rule that out.
 It now names its objects itself, with `PutAs`, which sends them by the same code and makes no copy. Its assertions are unchanged.
+A second reader agreed, and found the same assumption in the tests of listing the archive, which now do the same.

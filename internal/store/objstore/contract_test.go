@@ -69,6 +69,13 @@ func put(t testing.TB, store objstore.Store, cluster string, data []byte) string
 	return name
 }
 
+// putOnce is for a test that counts objects. A Put that is slow is made again under another name, and leaves two.
+func putOnce(t testing.TB, store objstore.Store, cluster string, data []byte) string {
+	name := objstore.NewName(cluster, "test", 7)
+	require.NoError(t, store.PutAs(t.Context(), name, data))
+	return name
+}
+
 func testRanges(t *testing.T, store objstore.Store, cluster string) {
 	for _, content := range []string{"", "abc"} {
 		data := []byte(content)
