@@ -69,9 +69,9 @@ func put(t testing.TB, store objstore.Store, cluster string, data []byte) string
 	return name
 }
 
-// putOnce is for a test that counts objects. A Put that is slow is made again under another name, and leaves two.
-func putOnce(t testing.TB, store objstore.Store, cluster string, data []byte) string {
-	name := objstore.NewName(cluster, "test", 7)
+// archiveOnce is for a test that counts objects. A Put that is slow is made again under another name, and leaves two.
+func archiveOnce(t testing.TB, store objstore.Store, data []byte) string {
+	name := objstore.NewName(objstore.Archive, "test", 7)
 	require.NoError(t, store.PutAs(t.Context(), name, data))
 	return name
 }

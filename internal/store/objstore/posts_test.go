@@ -107,7 +107,7 @@ func listedBy(t *testing.T, list func(ctx context.Context, each func(string) err
 func TestListingTheArchiveReadsNoMarkerOfAnotherObject(t *testing.T) {
 	t.Parallel()
 	s := newMarkedS3(t)
-	archived := putOnce(t, s.store, objstore.Archive, []byte("x"))
+	archived := archiveOnce(t, s.store, []byte("x"))
 	deleteAll(t, s.store, deadNames("example", 2000))
 
 	require.Equal(t, []string{archived}, listedBy(t, s.store.ListArchive))
@@ -117,7 +117,7 @@ func TestListingTheArchiveReadsNoMarkerOfAnotherObject(t *testing.T) {
 func TestTheArchiveIsListedBehindMarkersThatAnEarlierReleaseLeft(t *testing.T) {
 	t.Parallel()
 	s := newMarkedS3(t)
-	archived := putOnce(t, s.store, objstore.Archive, []byte("x"))
+	archived := archiveOnce(t, s.store, []byte("x"))
 	for _, name := range deadNames("example", 2*mostMarkersInTime) {
 		s.live[name] = false
 	}
@@ -188,7 +188,7 @@ func TestAListingOutlastsTheEmptyPagesOfAVersionedBucket(t *testing.T) {
 	t.Parallel()
 	const emptyPages, pageTime = 30, time.Second / 2
 	s := newFakeS3(t, 1)
-	archived := putOnce(t, s.store, objstore.Archive, []byte("x"))
+	archived := archiveOnce(t, s.store, []byte("x"))
 	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
 		query := r.URL.Query()
 		passed, _ := strconv.Atoi(query.Get("continuation-token"))

@@ -35,7 +35,7 @@ func TestStoresUnderPrefixesAreApart(t *testing.T) {
 	stores, objects := map[string]objstore.Store{}, map[string]string{}
 	for _, prefix := range []string{"", "team", "team/spur/", "team2"} {
 		stores[prefix] = s.open(t, func(c *objstore.S3Config) { c.Prefix = prefix })
-		objects[prefix] = putOnce(t, stores[prefix], objstore.Archive, []byte("under "+prefix))
+		objects[prefix] = archiveOnce(t, stores[prefix], []byte("under "+prefix))
 	}
 	_, err := s.backend.HeadObject("bucket", "team/spur/"+objects["team/spur/"])
 	require.NoError(t, err)
