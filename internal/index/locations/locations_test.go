@@ -3,6 +3,7 @@ package locations
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,6 +152,14 @@ func TestFaultIsDamageOnlyIfAChecksumAgrees(t *testing.T) {
 	require.NotErrorIs(t, read(99), segment.ErrDamaged)
 	r.ranked[0] = 99
 	require.ErrorIs(t, read(0), segment.ErrDamaged)
+}
+
+func TestASearchForABlobEndsThoughItsBoundsAreDamaged(t *testing.T) {
+	r := mustBuild(t, event("a.go", 1, 7, 1))
+	r.fanout = []uint32{1, math.MaxUint32} // Their sum wraps to the place of the only blob.
+	later := blob.ID{0xff}
+	err := Guard(func() error { r.Span(later); return nil })
+	require.ErrorIs(t, err, errFault)
 }
 
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {

@@ -162,7 +162,7 @@ func (r *Run) seekBlob(id *blob.ID) (n uint32, found bool) {
 	b := bucket(id, len(r.fanout)-1)
 	low, high := r.fanout[b], r.fanout[b+1]
 	for low < high {
-		mid := (low + high) / 2
+		mid := low + (high-low)/2 // Damaged bounds could make their sum wrap, and the search endless.
 		switch c := bytes.Compare(r.blobs[mid].id[:], id[:]); {
 		case c == 0:
 			return mid, true
