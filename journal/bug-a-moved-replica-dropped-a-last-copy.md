@@ -15,4 +15,4 @@ A copy that has to make room, for any reason, now leaves its segments with what 
 
 **Cost.** While a repository is damaged, a move frees its disk some minutes later.
 
-**Still open.** What a process keeps of a shard that it no longer holds heals nothing until the operator moves it, since refills ask only the shard's replicas. Testers of operations and of the promises both met that. No fix was built. `TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard` is expected to fail.
+What was kept this way [healed nothing](bug-a-last-copy-on-a-former-holder-healed-nothing.md) at first.

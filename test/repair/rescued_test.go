@@ -19,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // countSetAside counts those of some files whose content is in any folder that a process has set aside.
@@ -111,7 +110,6 @@ func TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed(t *testing.T) {
 
 func TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a last copy heals nothing while it is set aside by a process that no longer holds its shard")
 	c := launchOn(t, 1, 2, 1, often)
 	w := c.fill()
 	c.settleCheckpoints()
@@ -136,6 +134,57 @@ func TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard(t *testing.T) {
 	require.Eventually(t, func() bool { return damaged() > 0 }, harness.Patience, time.Second, "nothing is damaged")
 	former.Start()
 
-	require.Eventually(t, func() bool { return damaged() == 0 }, 20*time.Second, time.Second, "repositories are still damaged")
+	require.Eventually(t, func() bool { return damaged() == 0 }, harness.Patience, time.Second, "repositories are still damaged")
 	c.requireAll(w)
+}
+
+// holding returns the shard processes that have a replica's folder, and then the others.
+func (c *cluster) holding(folder string) (holders, others []*harness.Member) {
+	for _, process := range c.Members(harness.Shard) {
+		if found, _ := filepath.Glob(filepath.Join(process.Dir, folder)); len(found) > 0 {
+			holders = append(holders, process)
+		} else {
+			others = append(others, process)
+		}
+	}
+	return holders, others
+}
+
+func TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused(t *testing.T) {
+	t.Parallel()
+	c := launchOn(t, 1, 5, 1, often)
+	w := c.fill()
+	holders, _ := c.holding("shard-0")
+	_, idle := c.holding("shard-?")
+	holder, first, second, paused := holders[0], idle[0], idle[1], idle[2]
+	split, needless := files("split", 2, 0), files("needless", 1, 0)
+	w["o/split"] = split
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/split", "1", split) })...)
+	c.setAsideWith(first, split[0])
+	c.setAsideWith(second, split[1])
+	c.setAsideWith(paused, needless[0])
+	c.restart(harness.Gateway)
+	for _, process := range c.Members(harness.Shard) {
+		if process != second {
+			process.Start()
+		}
+	}
+	c.requireAll(w, "o/split")
+	paused.Pause()
+	c.awaitSetAside(holder, split[:1], needless)
+
+	// What was handed over is lost in turn.
+	holder.Kill()
+	c.remove(holder.Dir)
+	holder.Start()
+	c.awaitSetAside(holder, split[:1], needless)
+	first.Kill()
+
+	home := filepath.Join(second.Dir, "shard-0")
+	require.NoError(t, os.Rename(aside.Places(home)[0], aside.Rescued(home)))
+	second.Start()
+	c.awaitFiles(w)
+	c.awaitSetAside(holder, nil, split)
+	c.awaitSetAside(second, nil, split)
 }

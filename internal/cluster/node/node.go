@@ -146,6 +146,7 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	tasks.Go(func() { keepTable(ctx, f.cache) })
 	tasks.Go(func() { f.keepSeen(ctx) })
 	tasks.Go(func() { f.trimRescued(ctx) })
+	tasks.Go(func() { f.keepOffering(ctx) })
 	defer n.hosted.Store(&map[uint32]*host{})
 	for last := (*wire.Assignment)(nil); ; {
 		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {

@@ -131,7 +131,7 @@ func (h *host) removeLeftovers() error {
 
 // spares returns the folders that may have what the store's checkpoints have lost. A replica that had
 // applied lost entries is of no use as it stands, but most of its files are older than those.
-func (h *host) spares() []string { return append([]string{h.dir}, h.donors()...) }
+func (h *host) spares() []string { return withDonors(h.dir) }
 
 // download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
 func (r *restorer) download(list []*wire.Checkpoint) error {

@@ -11,7 +11,12 @@ import (
 )
 
 // donors returns the folders beside the replica's that may have content which it lacks.
-func (h *host) donors() []string { return append(aside.Places(h.dir), aside.Rescued(h.dir)) }
+func (h *host) donors() []string { return donorsOf(h.dir) }
+
+func donorsOf(dir string) []string { return append(aside.Places(dir), aside.Rescued(dir)) }
+
+// withDonors returns every folder that may have a shard's content, given its own.
+func withDonors(dir string) []string { return append([]string{dir}, donorsOf(dir)...) }
 
 // findSetAside returns the wanted blobs that this shard's folders which were set aside have.
 func (h *host) findSetAside(ctx context.Context, wants []*wire.Want) (found []*wire.Found) {

@@ -21,14 +21,20 @@ func (n *Node) shardDir(shard uint32) string {
 	return filepath.Join(n.Dir, shardPrefix+strconv.Itoa(int(shard)))
 }
 
+// shardOfFolder takes the name of a shard's folder, or of one that was made beside it or set aside.
+func shardOfFolder(name string) (shard uint32, ok bool) {
+	digits, ours := strings.CutPrefix(strings.TrimSuffix(name, filepath.Ext(name)), shardPrefix)
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(number), ours && err == nil
+}
+
 // dropStrays removes the folders of replicas that now live elsewhere.
 func (f *feed) dropStrays(ctx context.Context, cluster string, hosted map[uint32]*host) {
 	entries, err := os.ReadDir(f.Dir)
 	for _, entry := range entries {
-		digits, ours := strings.CutPrefix(strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())), shardPrefix)
-		number, bad := strconv.ParseUint(digits, 10, 32)
-		if ours && bad == nil && hosted[uint32(number)] == nil && err == nil {
-			err = f.dropStray(ctx, filepath.Join(f.Dir, entry.Name()), cluster, uint32(number))
+		number, ours := shardOfFolder(entry.Name())
+		if ours && hosted[number] == nil && err == nil {
+			err = f.dropStray(ctx, filepath.Join(f.Dir, entry.Name()), cluster, number)
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -42,30 +44,46 @@ func (f *feed) trim(ctx context.Context, number uint32, folder string) error {
 	if before == nil {
 		return err
 	}
-	damaged, err := wire.DecodeBitmap(before.Damaged)
-	if err != nil {
-		return err
-	}
-	trees := tree.NewStore(f.Store, treeCache)
-	for id := range roaring.Values(damaged) {
-		repo, err := f.repoByID(ctx, id)
+	for id, err := range f.neededBlobs(ctx, before.Damaged, roaring.BitmapOf(number)) {
 		if err != nil {
 			return err
 		}
-		if !state.ShardsOf(repo).Contains(number) {
-			continue
-		}
-		for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {
-			if err != nil {
-				return fmt.Errorf("the tree of %s: %w", repo.Name, err)
-			}
-			donor.Need(file.Blob)
-		}
+		donor.Need(id)
 	}
 	return donor.Trim(ctx, func() bool {
 		now, _ := f.askIfCalm(ctx, &wire.GetCheckpointsRequest{Shard: number}) // If it fails, the next pass tries again.
 		return now != nil && now.LastLoss == before.LastLoss
 	})
+}
+
+// neededBlobs yields every blob in the trees of those damaged repositories that may have files on some shards. It goes on past a tree that fails.
+func (f *feed) neededBlobs(ctx context.Context, encodedDamaged []byte, shards *roaring.Bitmap) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
+		damaged, err := wire.DecodeBitmap(encodedDamaged)
+		if err != nil {
+			yield(blob.ID{}, err)
+			return
+		}
+		trees := tree.NewStore(f.Store, treeCache)
+		for id := range roaring.Values(damaged) {
+			repo, err := f.repoByID(ctx, id)
+			if err != nil {
+				yield(blob.ID{}, err)
+				return
+			}
+			if !state.ShardsOf(repo).Intersects(shards) {
+				continue
+			}
+			for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {
+				if err != nil {
+					err = fmt.Errorf("the tree of %s: %w", repo.Name, err)
+				}
+				if !yield(file.Blob, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // askIfCalm returns nil while more repositories may be about to be called damaged. That is until

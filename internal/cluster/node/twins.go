@@ -17,12 +17,23 @@ const lendTimeout = time.Minute
 
 // Lend implements wire.ReplicasServer. A blob's id stands for its bytes in any history and at any epoch, so it asks for neither.
 func (n *Node) Lend(ctx context.Context, req *wire.LendRequest) (*wire.LendResponse, error) {
-	if h := (*n.hosted.Load())[req.Shard]; h != nil {
+	if (*n.hosted.Load())[req.Shard] == nil {
+		return shard.LendFromDonors(ctx, withDonors(n.shardDir(req.Shard)), blobIDs(req.Blobs))
+	}
+	r, err := n.openReplica(req.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return r.engine.Lend(ctx, r.donors(), blobIDs(req.Blobs))
+}
+
+func (n *Node) openReplica(number uint32) (*replica, error) {
+	if h := (*n.hosted.Load())[number]; h != nil {
 		if r := h.open.Load(); r != nil {
-			return r.engine.Lend(ctx, h.donors(), blobIDs(req.Blobs))
+			return r, nil
 		}
 	}
-	return nil, rpc.Unavailable("shard %d isn't open here", req.Shard)
+	return nil, rpc.Unavailable("shard %d isn't open here", number)
 }
 
 // borrowFromTwins passes over a twin that doesn't answer. If the refill is given up for that, a gateway makes another.
@@ -46,14 +57,14 @@ func (r *replica) borrowFromTwins(s *staging) error {
 	return nil
 }
 
-func (r *replica) lenderAt(twin *wire.Node) shard.Lender {
-	client := wire.NewReplicasClient(r.feed.Pool.Conn(twin.Address))
+func (r *replica) lenderAt(process *wire.Node) shard.Lender {
+	client := wire.NewReplicasClient(r.feed.Pool.Conn(process.GetAddress()))
 	return func(ctx context.Context, ids [][]byte) *wire.LendResponse {
 		ctx, cancel := context.WithTimeout(ctx, lendTimeout)
 		defer cancel()
 		resp, err := client.Lend(ctx, &wire.LendRequest{Shard: r.number, Blobs: ids})
 		if err != nil {
-			slog.Warn("passing over a twin that might have had lost content", "shard", r.number, "twin", twin.Name, "reason", err)
+			slog.Warn("passing over a process that might have had lost content", "shard", r.number, "lender", process.GetName(), "reason", err)
 			return nil
 		}
 		return resp

@@ -56,7 +56,7 @@ func (d *Donor) Trim(ctx context.Context, mayRemove func() bool) error {
 		return slices.DeleteFunc(segmentFiles([]string{d.folder}), func(path disk.Path) bool { return isMixed[path] })
 	}
 	for _, seg := range mixed {
-		if _, err := copyToDonor(ctx, seg, lackedBy(ctx, staying(), d.neededIn(seg)), d.folder); err != nil {
+		if _, err := copyToDonor(ctx, sourceOf(seg), lackedBy(ctx, staying(), d.neededIn(seg)), d.folder); err != nil {
 			return err
 		}
 	}

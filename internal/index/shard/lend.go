@@ -28,8 +28,17 @@ func (s *Shard) Lend(ctx context.Context, donors []string, ids []blob.ID) (*wire
 		return nil, err
 	}
 	defer snap.Release()
+	return lend(ctx, snap.segments(), donors, ids)
+}
+
+// LendFromDonors is Lend for a process that has no replica.
+func LendFromDonors(ctx context.Context, donors []string, ids []blob.ID) (*wire.LendResponse, error) {
+	return lend(ctx, nil, donors, ids)
+}
+
+func lend(ctx context.Context, own segments, donors []string, ids []blob.ID) (_ *wire.LendResponse, err error) {
 	resp, wanted, size := &wire.LendResponse{}, readersOf(ids), 0
-	lend := func(file *classifier) error {
+	add := func(file *classifier) error {
 		doc := file.doc
 		resp.Blobs = append(resp.Blobs, &wire.LentBlob{Id: doc.ID[:], Text: bytes.Clone(doc.Text), Flags: uint32(doc.Flags), RawSize: doc.RawSize})
 		size += len(doc.Text)
@@ -38,13 +47,13 @@ func (s *Shard) Lend(ctx context.Context, donors []string, ids []blob.ID) (*wire
 		}
 		return nil
 	}
-	for _, c := range snap.contents {
+	for _, seg := range own {
 		if err == nil {
-			err = readSegment(ctx, c.Segment, wanted, lend)
+			err = readSegment(ctx, seg, wanted, add)
 		}
 	}
 	if err == nil {
-		err = readDonors(ctx, donors, wanted, lend)
+		err = readDonors(ctx, donors, wanted, add)
 	}
 	if errors.Is(err, errLentEnough) {
 		resp.More, err = true, nil
@@ -52,7 +61,7 @@ func (s *Shard) Lend(ctx context.Context, donors []string, ids []blob.ID) (*wire
 	return resp, err
 }
 
-// Lender calls another replica's Lend. It returns nil if that doesn't answer.
+// Lender calls another process's Lend. It returns nil if that doesn't answer.
 type Lender func(ctx context.Context, ids [][]byte) *wire.LendResponse
 
 // BorrowFrom is BorrowFor with another replica in place of donors.

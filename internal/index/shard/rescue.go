@@ -54,19 +54,37 @@ func (s *Shard) RescueUnplaced(ctx context.Context, target string) (blobs int, e
 			return err
 		}
 		defer snap.Release()
-		var own segments
-		for _, c := range snap.contents {
-			own = append(own, c.Segment)
-		}
 		var spans locations.Spans
 		isKept := func(id blob.ID) bool {
 			spans = snap.stack.Find(id, spans)
 			return spans.Tiers() != 0 || s.isPinned(id)
 		}
-		blobs, err = rescue(ctx, slices.Values(own), isKept, target)
+		blobs, err = rescue(ctx, slices.Values(snap.segments()), isKept, target)
 		return err
 	})
 	return blobs, err
+}
+
+// RescueFrom copies into the donor folder target what a lender has of some blobs, unless the shard or one of its donors has it.
+func (s *Shard) RescueFrom(ctx context.Context, lender Lender, ids []blob.ID, donors []string, target string) (blobs int, err error) {
+	snap, err := s.snapshot()
+	if err != nil {
+		return 0, err
+	}
+	var lacking []blob.ID
+	err = locations.Guard(func() error {
+		for _, id := range ids {
+			if _, _, stored := snap.Find(id); !stored {
+				lacking = append(lacking, id)
+			}
+		}
+		return nil
+	})
+	snap.Release()
+	if err != nil {
+		return 0, err
+	}
+	return copyToDonor(ctx, lender.read, lackedBy(ctx, segmentFiles(donors), lacking), target)
 }
 
 func (s *Shard) isPinned(id blob.ID) bool {
@@ -87,7 +105,7 @@ func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blo
 			}
 			return nil
 		})
-		copied, err := copyToDonor(ctx, seg, lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
+		copied, err := copyToDonor(ctx, sourceOf(seg), lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
 		blobs += copied
 		if err != nil {
 			return blobs, err
@@ -111,14 +129,14 @@ func lackedBy(ctx context.Context, paths []disk.Path, ids []blob.ID) map[blob.ID
 	return lacking
 }
 
-// copyToDonor copies into a donor folder the wanted blobs that a segment has in good order.
+// copyToDonor copies into a donor folder the wanted blobs that a source has in good order.
 // No new segment is made from two, which may have some of the same blobs, since one can't have any twice.
-func copyToDonor(ctx context.Context, from *segment.Segment, wanted map[blob.ID]*classifier, folder string) (blobs int, err error) {
+func copyToDonor(ctx context.Context, from source, wanted map[blob.ID]*classifier, folder string) (blobs int, err error) {
 	copied := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
 		blobs += len(docs)
 		return writeDonor(ctx, folder, docs)
 	}}
-	err = readSegment(ctx, from, wanted, func(file *classifier) error {
+	err = from(ctx, wanted, func(file *classifier) error {
 		file.doc.Grammars = 0 // It was read without its definitions.
 		return copied.add(ctx, file.doc, &file.textSpace)
 	})
@@ -128,7 +146,21 @@ func copyToDonor(ctx context.Context, from *segment.Segment, wanted map[blob.ID]
 	return blobs, err
 }
 
+func sourceOf(seg *segment.Segment) source {
+	return func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
+		return readSegment(ctx, seg, wanted, use)
+	}
+}
+
 type segments []*segment.Segment
+
+// segments may be used until the snapshot is released.
+func (snap snapshot) segments() (own segments) {
+	for _, c := range snap.contents {
+		own = append(own, c.Segment)
+	}
+	return own
+}
 
 // openSegments returns those of a folder that can be opened. The caller must release them.
 func openSegments(folder string) (open segments) {

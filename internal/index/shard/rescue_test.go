@@ -51,6 +51,38 @@ func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
 	require.Equal(t, []string{"1:staged.txt"}, w.find("gamma", admin))
 }
 
+func TestOnlyWhatIsOfferedAndLackingIsRescuedFromALender(t *testing.T) {
+	files := map[string]string{"common.go": "func common() {}\n", "lost.go": "func alpha() {}\n", "lost.bin": "\x00beta", "lost.txt": "caf\xe9 gamma\n"}
+	former, w := newWorld(t, 1), newWorld(t, 1)
+	former.push(1, files)
+	former.push(1, map[string]string{"deleted.go": "delta\n"})
+	w.push(2, map[string]string{"common.go": files["common.go"]})
+	folder, target := former.checkpoint(former.shards[0]), filepath.Join(t.TempDir(), "rescued")
+	var offered []blob.ID
+	for _, content := range files {
+		id, _ := blob.Hash([]byte(content))
+		offered = append(offered, id)
+	}
+	rescue := func(lender Lender) int {
+		blobs, err := w.shards[0].RescueFrom(t.Context(), lender, offered, []string{target}, target)
+		require.NoError(t, err)
+		return blobs
+	}
+	require.Zero(t, rescue(func(context.Context, [][]byte) *wire.LendResponse { return nil }))
+	require.NoDirExists(t, target)
+	lender, calls := newWorld(t, 1).lender([]string{folder})
+	require.Equal(t, len(files)-1, rescue(lender))
+	require.Zero(t, rescue(lender))
+	require.Equal(t, 1, *calls)
+
+	p := w.stageByID(files)
+	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, []string{target}))
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	require.Equal(t, []string{"1:lost.go"}, w.find("symbol:alpha", admin))
+	require.Equal(t, []string{"1:lost.bin"}, w.find("is:binary", admin))
+	require.Equal(t, []string{"1:lost.txt"}, w.find("gamma", admin))
+}
+
 func TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld(t *testing.T) {
 	w := newWorld(t, 1)
 	w.push(1, map[string]string{"live.go": "beta\n"})
