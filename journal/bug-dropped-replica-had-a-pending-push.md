@@ -6,7 +6,7 @@
 
 **Cause.** The leader dropped a replica once those that stay were current, though they might be failing to stage a push.
 
-**Fix.** It drops none while one that stays reports such a failure. That ends when the push is staged or given up, and after a loss a process keeps its folder's content. Waiting for pushes that are merely under way would stop every move under load, so a drop can still come before the first attempt of both replicas has failed.
+**Fix.** It drops none while one that stays reports such a failure. That ends when the push is staged or given up, and after a loss a process keeps its folder's content. Waiting for pushes that are merely under way would stop every move under load, so a drop can still come before the first attempt of both replicas has failed. [A later fix](bug-a-replica-moved-before-the-next-had-tried-a-push.md) keeps the folder then.
 
 **Tests.** `TestNoReplicaIsDroppedWhileThoseThatStayCannotReadAPush`, and the tester's script.
 

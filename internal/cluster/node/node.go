@@ -148,6 +148,8 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	tasks.Go(func() { f.trimRescued(ctx) })
 	tasks.Go(func() { f.keepOffering(ctx) })
 	defer n.hosted.Store(&map[uint32]*host{})
+	stopDropping := func() {}
+	defer func() { stopDropping() }()
 	for last := (*wire.Assignment)(nil); ; {
 		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {
 			return err
@@ -156,6 +158,7 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 		if last.Cluster.History() != f.history {
 			continue // One of the two is about to be replaced.
 		}
+		stopDropping()
 		before, hosted := *n.hosted.Load(), map[uint32]*host{}
 		for _, shard := range last.Shards {
 			hosted[shard] = before[shard]
@@ -171,6 +174,6 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 				h.stop()
 			}
 		}
-		f.dropStrays(ctx, last.Cluster.Id, hosted)
+		stopDropping = f.startDroppingStrays(ctx, last.Cluster.Id, hosted)
 	}
 }

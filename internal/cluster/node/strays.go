@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,13 +10,20 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const shardPrefix = "shard-"
+const (
+	shardPrefix = "shard-"
+	// longestDropPause spaces the attempts to remove a folder whose shard has no replica that is well.
+	longestDropPause = 30 * time.Second
+)
 
 func (n *Node) shardDir(shard uint32) string {
 	return filepath.Join(n.Dir, shardPrefix+strconv.Itoa(int(shard)))
@@ -28,18 +36,37 @@ func shardOfFolder(name string) (shard uint32, ok bool) {
 	return uint32(number), ours && err == nil
 }
 
-// dropStrays removes the folders of replicas that now live elsewhere.
-func (f *feed) dropStrays(ctx context.Context, cluster string, hosted map[uint32]*host) {
+// startDroppingStrays repeats dropStrays until it succeeds. No other shard may be hosted until stop has returned.
+func (f *feed) startDroppingStrays(ctx context.Context, cluster string, hosted map[uint32]*host) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var task sync.WaitGroup
+	task.Go(func() {
+		for pause := retryPause; ; pause = min(2*pause, longestDropPause) {
+			err := f.dropStrays(ctx, cluster, hosted)
+			if err == nil || !wait.Sleep(ctx, pause) {
+				return
+			}
+			slog.Warn("can't yet remove replicas that have moved", "error", err)
+		}
+	})
+	return func() {
+		cancel()
+		task.Wait()
+	}
+}
+
+// dropStrays removes the folders of replicas that now live elsewhere. It goes on past a failure, and returns the first.
+func (f *feed) dropStrays(ctx context.Context, cluster string, hosted map[uint32]*host) error {
 	entries, err := os.ReadDir(f.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, entry := range entries {
-		number, ours := shardOfFolder(entry.Name())
-		if ours && hosted[number] == nil && err == nil {
-			err = f.dropStray(ctx, filepath.Join(f.Dir, entry.Name()), cluster, number)
+		if number, ours := shardOfFolder(entry.Name()); ours && hosted[number] == nil {
+			err = cmp.Or(err, f.dropStray(ctx, filepath.Join(f.Dir, entry.Name()), cluster, number))
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
-		slog.Warn("can't remove replicas that have moved", "error", err)
-	}
+	return err
 }
 
 // dropStray keeps what a folder may have and the cluster lack.
@@ -51,6 +78,7 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	if contents != nil && (f.foreign(contents.Position, cluster, number) || f.predatesRecovery(contents.Position)) {
 		return setAside(dir, f.shardDir(number))
 	}
+	waiting := f.awaitHandover(ctx, number) // Before the log is asked, which then knows of any push that was given up.
 	kept, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
 	if err != nil {
 		return err
@@ -58,6 +86,8 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	switch {
 	case kept.Renewal != nil:
 		return setAside(dir, f.shardDir(number)) // Any of its files may stand in for one of a checkpoint.
+	case waiting != nil:
+		return waiting
 	case mayHaveLastCopy(contents, kept):
 		return discard(dir, f.shardDir(number))
 	}

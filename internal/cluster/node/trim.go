@@ -87,12 +87,14 @@ func (f *feed) neededBlobs(ctx context.Context, encodedDamaged []byte, shards *r
 }
 
 // askIfCalm returns nil while more repositories may be about to be called damaged. That is until
-// the shard's checkpoints are good and past the last loss, and any replica that it has here is waiting for nothing.
+// the shard's checkpoints are good and past the last loss, and its replica here, or else one elsewhere, is waiting for nothing.
 func (f *feed) askIfCalm(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	if h := (*f.hosted.Load())[req.Shard]; h != nil {
 		if r := h.provedReplica(); r == nil || !r.hasCaughtUp() || r.hasOlderPushPending() || !r.settled() {
 			return nil, nil
 		}
+	} else if err := f.awaitHandover(ctx, req.Shard); err != nil {
+		return nil, err
 	}
 	kept, err := f.askCatalog(ctx, req)
 	if err != nil || kept.Renewal != nil || kept.LogFloor < kept.LastLoss {
