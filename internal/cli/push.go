@@ -55,14 +55,12 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		return err
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
-	for _, source := range found.Sources {
-		if p.public && source.IsNested {
-			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, which lies inside another repository. To open it, give its path.\n", source.Path)
-		}
-	}
 	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	var status error
 	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
+		if result.Withheld != "" {
+			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s. To open it, give its path.\n", source.Path, result.Withheld)
+		}
 		if err == nil {
 			err = p.print(cmd, result)
 		}

@@ -70,11 +70,13 @@ func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, 
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	var found Found
+	given := map[string]bool{}
 	for _, path := range paths {
 		root, err := Open(path)
 		if err != nil {
 			return Found{}, err
 		}
+		given[root.Origin.Place] = true
 		if root.IsGit() {
 			found.Sources = append(found.Sources, root)
 			continue
@@ -93,6 +95,9 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
 	separateNames(found.Sources)
 	introducePeers(found.Sources)
+	for _, source := range slices.Concat(found.Sources, found.Repeats) {
+		source.IsFound = !given[source.Origin.Place]
+	}
 	for _, source := range found.Sources {
 		if !source.IsGit() {
 			source.earlierDivision = s.earlierDivision(source.Path)

@@ -18,7 +18,10 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-const ignoreFile = ".gitignore"
+const (
+	ignoreFile     = ".gitignore"
+	fileSystemRoot = string(filepath.Separator)
+)
 
 // rule is a line of a .gitignore, which has the name that git gives it.
 type rule struct {

@@ -130,6 +130,8 @@ type Result struct {
 	Searchable bool `json:"searchable"`
 	// Pending says that it was made public, but shows its new readers nothing until the commit is searchable.
 	Pending bool `json:"pending,omitzero"`
+	// Withheld says why Options.Public didn't apply, or is "".
+	Withheld string `json:"-"`
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.
@@ -137,7 +139,11 @@ func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or
 
 // Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
-	if source.IsNested && options.publishes() {
+	var withheld string
+	if source.IsFound && options.publishes() {
+		withheld = WhyWithheld(ctx, source.Path, source.IsNested)
+	}
+	if withheld != "" {
 		options.Public = nil
 	}
 	p := pusher{client: c, source: source, options: options}
@@ -157,6 +163,7 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		result, err = p.push(ctx)
 		return err
 	})
+	result.Withheld = withheld
 	return result, err
 }
 

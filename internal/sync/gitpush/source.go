@@ -21,6 +21,8 @@ type Source struct {
 	WebURL api.WebURL
 	// IsNested says that it was found inside another's work tree. It may once have been a private submodule, so --public doesn't apply.
 	IsNested bool
+	// IsFound says that the user gave a folder above it, and not its own path. Then --public applies only if WhyWithheld has no reason.
+	IsFound bool
 	// IsHooks says that its name comes from a hook's settings. That was given once, where a --repo that is typed is meant now.
 	IsHooks bool
 	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.

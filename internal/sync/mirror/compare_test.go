@@ -421,6 +421,21 @@ func TestARepositoryInsideAnotherStartsPrivate(t *testing.T) {
 	require.False(t, w.isPublic("o/r/keys"))
 }
 
+func TestARepositoryUnderAPartOfAWorkTreeOrAGitignoreStartsPrivate(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.repo("o/r/docs/theme", files{"b": "2"})
+	for _, name := range []string{"site/keys", "site/given", "site/lib"} {
+		w.repo(name, files{"c": name})
+	}
+	w.host.Write(files{"site/.gitignore": "keys\ngiven"})
+	w.config.Sources, w.config.Public = []string{w.host.Join("o/r/docs"), w.host.Join("site"), w.host.Join("site/given")}, true
+	w.pass()
+	for name, isPublic := range map[string]bool{"docs/theme": false, "site/keys": false, "site/given": true, "site/lib": true} {
+		require.Equal(t, isPublic, w.isPublic(name), name)
+	}
+}
+
 func TestANestedRepositoryWhosePathIsGivenStartsPublic(t *testing.T) {
 	w := newWorld(t)
 	w.repo("o/r", files{"a": "1"})

@@ -38,7 +38,8 @@ func listTargets(sources []*source) ([]target, error) {
 			// Two hosts under one name, at different paths, give out the same ids.
 			id := fmt.Sprint(t.id(), "\n", t.created())
 			if first, isRepeat := seen[id]; isRepeat {
-				all[first].isNested = all[first].isNested && t.isNested // Its own path has been given too.
+				all[first].isNested = all[first].isNested && t.isNested
+				all[first].isFound = all[first].isFound && t.isFound // Its own path has been given too.
 				continue
 			}
 			seen[id] = len(all)

@@ -23,9 +23,11 @@ func (s *step) startsPublic(ctx context.Context, path string, existing *api.Repo
 		return false, s.undecided
 	}
 	const advice = "; 'spur repo set --public' opens it all the same"
-	if s.isNested {
-		s.config.Log.Warn("--public doesn't apply, since it lies inside another repository"+advice, "repo", s.id.Name)
-		return false, nil
+	if s.isFound {
+		if reason := gitpush.WhyWithheld(ctx, s.path, s.isNested); reason != "" {
+			s.config.Log.Warn("--public doesn't apply, since "+reason+advice, "repo", s.id.Name)
+			return false, nil
+		}
 	}
 	if !s.isOpenToAll() {
 		s.config.Log.Warn("--public doesn't apply, since it can't be fetched without a login"+advice, "repo", s.id.Name)

@@ -126,7 +126,10 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 	for _, repo := range slices.Concat(found.Sources, found.Repeats) {
 		if repo.IsGit() && !isClone(repo.Path, config.Data) {
 			isRepeat := slices.Contains(repeats, repo)
-			targets = append(targets, target{name: repo.Name, path: repo.Path, pathName: repo.Name, isNested: repo.IsNested, isRepeat: isRepeat})
+			targets = append(targets, target{
+				name: repo.Name, path: repo.Path, pathName: repo.Name,
+				isNested: repo.IsNested, isFound: repo.IsFound, isRepeat: isRepeat,
+			})
 		}
 	}
 	return targets, err

@@ -20,8 +20,8 @@ type target struct {
 	path   string
 	// pathName is the name that its path gives a repository on this machine, whatever the record says.
 	pathName string
-	// isNested is as for gitpush.Source.
-	isNested bool
+	// isNested and isFound are as for gitpush.Source.
+	isNested, isFound bool
 	// isRepeat says that another path reaches it too, and stands for it. It is kept in step only if it has a record already.
 	isRepeat bool
 	// listed is nil unless it belongs to an organisation.
