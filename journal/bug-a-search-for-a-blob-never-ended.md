@@ -9,6 +9,9 @@ The last release has that too. A file with such bounds fails its checksum, so in
 
 **Fix.** The middle is `low + (high-low)/2`. Damaged bounds now give an index out of range, which is diagnosed as any other.
 
-**Test.** `TestASearchForABlobEndsThoughItsBoundsAreDamaged`, which hangs without the fix. Afterwards each of the 16 fuzz targets ran for 130 seconds, on 0.4 to 6 million inputs, and none failed.
+A tester of that fix flipped each bit of a small run, and found four more loops that then never ended, one of which took ever more memory. Three step to the end of an event's group, and one to the end of a position's tier.
+The two functions that give those ends now fault if the end isn't ahead.
 
-**Cost.** One subtraction for each step of the search.
+**Tests.** `TestASearchForABlobEndsThoughItsBoundsAreDamaged` and `TestEveryWalkEndsWhicheverBitIsFlippedInMemory`, which hang without the fixes. After the first fix each of the 16 fuzz targets ran for 130 seconds, on 0.4 to 6 million inputs, and none failed.
+
+**Cost.** One subtraction for each step of the search, and two checks of bounds for each group that a walk skips.

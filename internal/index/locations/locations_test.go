@@ -162,6 +162,47 @@ func TestASearchForABlobEndsThoughItsBoundsAreDamaged(t *testing.T) {
 	require.ErrorIs(t, err, errFault)
 }
 
+// pathRejecter rejects every path.
+type pathRejecter struct{ Everything }
+
+func (pathRejecter) Test(Ref) Verdict { return RejectPath }
+
+func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
+	var events []Event
+	for repo := range uint32(6) {
+		word := access.Public(1, 0)
+		if repo%2 == 0 {
+			word = access.Private(repo + 1)
+		}
+		events = append(events, event(fmt.Sprint("path", repo/2), repo+1, word, 1))
+	}
+	good := mustBuild(t, events...).data
+	walks := map[string]func(*Run, Spans){
+		"Languages": func(_ *Run, spans Spans) { _ = slices.Collect(spans.Languages()) },
+		"Labels":    func(_ *Run, spans Spans) { spans.AppendLabels(nil) },
+		"Best":      func(_ *Run, spans Spans) { spans.Best(5, pathRejecter{}, 3, nil) },
+		"Each":      func(_ *Run, spans Spans) { spans.Each(5, pathRejecter{}, func(Ref) {}) },
+		"Page":      func(_ *Run, spans Spans) { spans.Page(5, pathRejecter{}, Event{}, 3, nil) },
+		"Narrow":    func(r *Run, _ Spans) { r.Narrow(nil, List{0, 1, 2, 3, 4, 5}) },
+	}
+	faults := map[string]int{}
+	for bit := range len(good) * 8 {
+		data := slices.Clone(good)
+		data[bit/8] ^= 1 << (bit % 8)
+		r, err := parse(data)
+		if err != nil {
+			continue
+		}
+		for name, walk := range walks {
+			if err := Guard(func() error { walk(r, Stack{r}.Find(blob.Empty, nil)); return nil }); err != nil {
+				require.ErrorIs(t, Stack{r}.Diagnose(err), segment.ErrDamaged, "%s with bit %d", name, bit)
+				faults[name]++
+			}
+		}
+	}
+	require.Len(t, faults, len(walks), "some walk never met the damage")
+}
+
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 	sizes := []int{sizeOf[summary](), sizeOf[blobRow](), sizeOf[groupRow](), sizeOf[eventRow](), sizeOf[keyRow]()}
 	require.Equal(t, []int{232, 32, 20, 24, 12}, sizes)

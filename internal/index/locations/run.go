@@ -186,6 +186,13 @@ func (r *Run) InTier(tier uint8) (first, end uint32) {
 	return r.summary.tierStart[tier], r.summary.tierStart[tier+1]
 }
 
+// tierAround returns the range of a position's tier. Damage that would leave the position out is an index out of range.
+func (r *Run) tierAround(position uint32) (first, end uint32) {
+	first, end = r.InTier(r.At(position).Tier())
+	_ = r.ranked[first:end][position-first]
+	return first, end
+}
+
 // SeekKey returns the first position at or after a key, or Positions.
 func (r *Run) SeekKey(key segment.Key) uint32 {
 	if key.Tier >= Tiers {
@@ -232,8 +239,14 @@ type Ref struct {
 
 func (e Ref) row() *eventRow   { return &e.run.events[e.n] }
 func (e Ref) group() *groupRow { return &e.run.groups[e.row().group] }
-func (e Ref) groupEnd() uint32 { return e.run.groups[e.row().group+1].firstEvent }
 func (e Ref) epoch() uint64    { return e.run.stamped(e.row().epoch) }
+
+// groupEnd returns the first event of the next group. Damage that would turn a walk back is an index out of range.
+func (e Ref) groupEnd() uint32 {
+	end := e.run.groups[e.row().group+1].firstEvent
+	_ = e.run.events[:end][e.n]
+	return end
+}
 
 // Blob returns the location's blob.
 func (e Ref) Blob() blob.ID { return e.run.blobs[e.group().blob].id }

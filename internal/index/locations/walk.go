@@ -167,7 +167,7 @@ func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
 				return
 			}
 		case RejectPath:
-			e.n = max(e.n, e.groupEnd()-1)
+			e.n = e.groupEnd() - 1
 		case Stop:
 			return
 		}
