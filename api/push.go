@@ -31,7 +31,7 @@ type PushLine struct {
 	Content *string `json:"content,omitzero"`
 	// ContentBase64 is present when it isn't nil, even if it is empty.
 	ContentBase64 []byte `json:"content_base64,omitzero"`
-	// Blob is the id of content that is searchable now, or came earlier in this push.
+	// Blob is the id of content that is searchable now, came earlier in this push, or is at this path already.
 	Blob      string `json:"blob,omitempty"`
 	Symlink   bool   `json:"symlink,omitzero"`
 	Oversized bool   `json:"oversized,omitzero"`

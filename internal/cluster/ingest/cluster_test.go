@@ -46,6 +46,7 @@ type cluster struct {
 	// What a test may change.
 	putError     error
 	shardsDown   bool
+	damaged      bool
 	pendingRepos uint32
 	pendingBytes uint64
 }
@@ -86,7 +87,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
-	now.PendingRepos = c.pendingRepos
+	now.PendingRepos, now.Damaged = c.pendingRepos, c.damaged
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 	}
@@ -168,7 +169,7 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 		return err
 	}
 	c.ops = len(ops)
-	before := maps.Clone(repo.files)
+	before, removedWith := maps.Clone(repo.files), map[string]uint64{}
 	for _, op := range ops {
 		if path, id := string(op.Path), blob.ID(op.Blob); op.Oversized != (id == blob.Oversized(op.Path)) {
 			return fmt.Errorf("%q has the wrong oversized flag", path)
@@ -176,14 +177,16 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 			return fmt.Errorf("it removes %q, which isn't there", path)
 		} else if op.Remove {
 			delete(repo.files, path)
+			removedWith[path] = op.Attributes
 		}
 	}
 	for _, op := range ops {
 		path, id := string(op.Path), blob.ID(op.Blob)
 		if !op.Remove {
 			_, taken := repo.files[path]
-			if _, has := content[id]; taken || !has || before[path] == id {
-				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, before[path] == id)
+			unchanged := before[path] == id && removedWith[path] == op.Attributes
+			if _, has := content[id]; taken || !has || unchanged {
+				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, unchanged)
 			}
 			repo.files[path] = id
 		}

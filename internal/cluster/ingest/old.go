@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -31,8 +32,11 @@ type oldTree struct {
 	tree  tree.Tree
 	sweep bool
 
+	// A fingerprint is the hash of a path and its blob, plus the number of its attributes, which count from 0.
+	// So whatever its attributes, a file's is found within len(attributes) of that hash.
 	seed         maphash.Seed
 	fingerprints []uint64
+	attributes   map[linguist.Attributes]uint64
 
 	mu     sync.Mutex
 	probed []tree.Entry
@@ -46,8 +50,9 @@ func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree
 
 func (o *oldTree) memory() int { return 8 * o.tree.Entries() }
 
-func (o *oldTree) fingerprint(e tree.Entry) uint64 {
-	return maphash.Bytes(o.seed, e.Path) ^ maphash.Comparable(o.seed, e.Blob)*3 ^ maphash.Comparable(o.seed, e.Attributes)*5
+// hash leaves room to add to it.
+func (o *oldTree) hash(e tree.Entry) uint64 {
+	return (maphash.Bytes(o.seed, e.Path) ^ maphash.Comparable(o.seed, e.Blob)*3) >> 1
 }
 
 // prepare must come before markUnchanged.
@@ -56,11 +61,17 @@ func (o *oldTree) prepare(ctx context.Context) error {
 		return nil
 	}
 	o.fingerprints = make([]uint64, 0, o.tree.Entries())
+	o.attributes = map[linguist.Attributes]uint64{}
 	for entry, err := range o.tree.Scan(ctx) {
 		if err != nil {
 			return err
 		}
-		o.fingerprints = append(o.fingerprints, o.fingerprint(entry))
+		number, seen := o.attributes[entry.Attributes]
+		if !seen {
+			number = uint64(len(o.attributes))
+			o.attributes[entry.Attributes] = number
+		}
+		o.fingerprints = append(o.fingerprints, o.hash(entry)+number)
 	}
 	slices.Sort(o.fingerprints)
 	return nil
@@ -69,8 +80,8 @@ func (o *oldTree) prepare(ctx context.Context) error {
 // markUnchanged answers the first question. It is safe for concurrent use.
 func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 	if o.sweep || len(files) == 0 {
-		for i, f := range files {
-			_, files[i].unchanged = slices.BinarySearch(o.fingerprints, o.fingerprint(f.Entry))
+		for i := range files {
+			o.recognize(&files[i])
 		}
 		return nil
 	}
@@ -86,10 +97,24 @@ func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 	return probes.Wait()
 }
 
+// recognize may take a file for one that is stored, and never misses one that is.
+func (o *oldTree) recognize(f *file) {
+	hash := o.hash(f.Entry)
+	number, seen := o.attributes[f.Attributes]
+	at, _ := slices.BinarySearch(o.fingerprints, hash)
+	for _, near := range o.fingerprints[at:] {
+		if near-hash >= uint64(len(o.attributes)) {
+			return
+		}
+		f.sameBlob = true
+		f.unchanged = f.unchanged || seen && near-hash == number
+	}
+}
+
 func (o *oldTree) probe(ctx context.Context, f *file) error {
 	old, found, err := o.tree.Get(ctx, f.Path)
 	if found {
-		f.unchanged = old.SameFile(f.Entry)
+		f.sameBlob, f.unchanged = old.Blob == f.Blob, old.SameFile(f.Entry)
 		old.Path = f.Path // Its own path would keep a whole block in memory.
 		o.mu.Lock()
 		defer o.mu.Unlock()

@@ -27,8 +27,8 @@ type file struct {
 	// content is what goes to the shard with the file's add, unless the line only refers to a blob.
 	content   []byte
 	reference bool
-	// unchanged says that the stored tree has this blob at this path, with these attributes.
-	unchanged bool
+	// sameBlob says that the stored tree has this blob at this path, and unchanged that it has these attributes too.
+	sameBlob, unchanged bool
 }
 
 func badLine(number int, hint string, problem any) error {

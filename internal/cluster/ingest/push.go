@@ -51,6 +51,8 @@ type push struct {
 	occupied roaring.Bitmap
 	// adds and removes count operations.
 	adds, removes int
+	// sameBlobs counts the files that were taken to have the blob that is at their path.
+	sameBlobs int
 	// namesContent says that some add has only the id of its content.
 	namesContent bool
 	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
@@ -68,6 +70,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.GetShards()),
 	}
+	p.references.damaged = before.Damaged
 	if err := limits.CheckSource(header.Source); err != nil {
 		return nil, err
 	}
@@ -310,6 +313,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 			return err
 		}
 		p.references.note(ctx, f, p.repeat)
+		p.sameBlobs += count(f.sameBlob)
 		if !f.unchanged {
 			p.adds++
 			p.namesContent = p.namesContent || f.reference
@@ -335,7 +339,7 @@ func (p *push) storing() bool { return !p.repeat && len(p.references.missing) ==
 // removeOld emits the removes, and returns the push's digest.
 func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 	digest := newDigester()
-	adds := 0
+	adds, sameBlobs := 0, 0
 	err := pair(p.old.sorted(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
 		p.occupy(old)
 		p.occupy(next)
@@ -344,6 +348,7 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 			p.paths.replace(old)
 		}
 		present := next.Path != nil && !next.Deleted
+		sameBlobs += count(present && old.Path != nil && old.Blob == next.Blob)
 		if present && old.Path != nil && old.SameFile(next) || next.Path == nil && !p.header.Full {
 			return nil
 		}
@@ -357,9 +362,9 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		}
 		return p.out.remove(old)
 	})
-	if err == nil && adds != p.adds {
-		// The seed is random, so a retry succeeds. At 2 M files it happens to one push in millions.
-		err = fmt.Errorf("two files have the same fingerprint: %d adds, not %d", p.adds, adds)
+	if err == nil && (adds != p.adds || sameBlobs != p.sameBlobs) {
+		// The seed is random, so a retry succeeds. At 2 M files it happens to one push in millions, for each set of attributes in the tree.
+		err = fmt.Errorf("two files have the same fingerprint: %d adds and %d kept blobs, not %d and %d", p.adds, p.sameBlobs, adds, sameBlobs)
 	}
 	return digest.sum(p.header.Full), err
 }

@@ -26,15 +26,26 @@ type references struct {
 	mayLookUp bool
 	// Without mayWait, so is one that the store may lack, since sending its content is quicker.
 	mayWait bool
+	// damaged says that the repository may have lost the content at any path.
+	damaged bool
 
 	// known holds the blobs that need no lookup, or no second one.
 	known   map[blob.ID]struct{}
-	queue   []blob.ID
+	queue   []named
 	missing []string
 	// unstored holds those that are searchable, and that the store may lack just after a loss.
-	unstored []blob.ID
+	unstored []named
 	// reuseEpoch is at's once the push depends on what a shard had then.
 	reuseEpoch uint64
+}
+
+// named is a blob to look up.
+type named struct {
+	id blob.ID
+	// atPath says that the push changes only its file's attributes. A repository's pushes are published in order, so the
+	// old location is live until the new one is born, and the blob is there though no shard can say so yet.
+	// It is still looked up, so that the push waits if the store may lack it.
+	atPath bool
 }
 
 func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
@@ -54,7 +65,7 @@ func (r *references) note(ctx context.Context, f file, repeat bool) {
 	case !f.reference, r.mayLookUp && (f.unchanged || repeat):
 		r.have(f.Blob)
 	default:
-		r.need(ctx, f.Blob)
+		r.need(ctx, named{id: f.Blob, atPath: f.sameBlob && r.mayLookUp && !r.damaged})
 	}
 }
 
@@ -63,13 +74,13 @@ func (r *references) note(ctx context.Context, f file, repeat bool) {
 // later push can remove it, so the blob can't be collected in between.
 func (r *references) have(id blob.ID) { r.known[id] = struct{}{} }
 
-// need notes a blob that must be known by now or searchable.
-func (r *references) need(ctx context.Context, id blob.ID) {
-	if _, ok := r.known[id]; ok {
+// need notes a blob that must be known by now, at its path or searchable.
+func (r *references) need(ctx context.Context, n named) {
+	if _, ok := r.known[n.id]; ok {
 		return
 	}
-	r.have(id)
-	r.queue = append(r.queue, id)
+	r.have(n.id)
+	r.queue = append(r.queue, n)
 	if len(r.queue) == lookupBatch {
 		r.lookUp(ctx)
 	}
@@ -82,14 +93,18 @@ func (r *references) lookUp(ctx context.Context) {
 	}
 	var found map[blob.ID]*wire.Found
 	if r.mayLookUp {
-		found, _ = r.blobs.Lookup(ctx, r.at, r.queue, false)
+		ids := make([]blob.ID, len(r.queue))
+		for i, n := range r.queue {
+			ids[i] = n.id
+		}
+		found, _ = r.blobs.Lookup(ctx, r.at, ids, false)
 	}
-	for _, id := range r.queue {
-		switch blob, ok := found[id]; {
-		case !ok, blob.GetUnstored() && !r.mayWait:
-			r.missing = append(r.missing, id.String())
+	for _, n := range r.queue {
+		switch blob, ok := found[n.id]; {
+		case !ok && !n.atPath, blob.GetUnstored() && !r.mayWait:
+			r.missing = append(r.missing, n.id.String())
 		case blob.GetUnstored():
-			r.unstored = append(r.unstored, id)
+			r.unstored = append(r.unstored, n)
 		}
 	}
 	r.queue, r.reuseEpoch = nil, r.at.Epoch
@@ -142,7 +157,7 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 	r := in.newReferences(Sender{Owners: owners}, now.Snapshot())
 	r.mayWait = false
 	for _, id := range ids {
-		r.need(ctx, id)
+		r.need(ctx, named{id: id})
 	}
 	r.lookUp(ctx)
 	return r.missing, ctx.Err()

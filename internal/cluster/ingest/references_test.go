@@ -32,6 +32,9 @@ func TestAPushTokenIsAnsweredAlikeForARightGuessAndAWrongOne(t *testing.T) {
 	}
 	for name, guessing := range map[string]func(guess string) try{
 		"by id": func(guess string) try { return try{change("c1", "c2"), []api.PushLine{reference("env", guess)}} },
+		"by id, with other attributes": func(guess string) try {
+			return try{change("c1", "c2"), []api.PushLine{vendored(reference("env", guess))}}
+		},
 		"by id, beside a missing blob": func(guess string) try {
 			return try{change("c1", "c2"), []api.PushLine{reference("env", guess), reference("x", "absent")}}
 		},
@@ -115,10 +118,10 @@ func TestAPushWaitsUntilTheStoreHasWhatItNames(t *testing.T) {
 			began := time.Now()
 			r := New(Config{Blobs: repairingShards{began.Add(test.repair)}}).newReferences(Sender{}, wire.Point{Epoch: 1})
 			for i := range lookupBatch + 1 {
-				r.need(t.Context(), blob.ID{1, byte(i), byte(i >> 8)})
+				r.need(t.Context(), named{id: blob.ID{1, byte(i), byte(i >> 8)}})
 			}
 			if test.namesAbsent {
-				r.need(t.Context(), blob.Empty)
+				r.need(t.Context(), named{id: blob.Empty})
 			}
 			require.Equal(t, test.want, outcome(cmp.Or(r.finish(t.Context()), r.refusal())), name)
 			require.Equal(t, test.waited, time.Since(began), name)
