@@ -278,6 +278,33 @@ func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "git init in the folder itself")
 }
 
+func TestACloneIsComparedWithAPlainFolderByWhatItWouldSend(t *testing.T) {
+	for name, open := range audiences {
+		for _, onDisk := range []files{nil, {"README": "changed"}} {
+			s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"README": "1"})
+			pushUnnamed(t, s, dir.Path)
+			open(s)
+			other := pushtest.Init(t, t.TempDir())
+			other.Commit(files{"README": "2", "svc/a": "secret", "svc/b": "secret"})
+			require.NoError(t, os.Rename(other.Join(".git"), dir.Join(".git"))) // A sparse checkout looks the same.
+			dir.Write(onDisk)
+			require.Equal(t, refused, pushUnnamed(t, s, dir.Path), name)
+			require.Equal(t, files{"README": "1"}, s.Files("o/r"), name)
+		}
+	}
+}
+
+func TestAnUnchangedFolderIsFollowedIntoGitByATokenThatCanOnlyPush(t *testing.T) {
+	for _, add := range []string{".", "a", "--dry-run"} {
+		s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"a": "1", "b": "2", "c": "3"})
+		pushUnnamed(t, s, dir.Path)
+		s.PushOnly = true
+		pushtest.Init(t, dir.Path).Git("add", add)
+		dir.Git("commit", "--allow-empty", "--message=First")
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), add)
+	}
+}
+
 func TestAMachinesNewNameMakesNoSecondRepository(t *testing.T) {
 	asIfFromAnotherMachine := func(s *pushtest.Server, name, path string) {
 		setSource(t, s, name, "file://before"+gitpush.FolderOf(gitpush.LocalPlace(path)))
