@@ -86,8 +86,11 @@ func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string) 
 	if err != nil {
 		return gitpush.Found{}, err
 	}
-	source.NameAs(p.repo)
-	source.IsHooks = os.Getenv("SPUR_HOOK") != ""
+	if os.Getenv("SPUR_HOOK") != "" {
+		source.NameAsHook(p.repo)
+	} else {
+		source.NameAs(p.repo)
+	}
 	return gitpush.Found{Sources: []*gitpush.Source{source}}, nil
 }
 

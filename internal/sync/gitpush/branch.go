@@ -34,7 +34,7 @@ func noteOfBranch(ref string) string {
 // checkBranch refuses a branch that HEAD doesn't name, in place of one that has gone.
 func (p *pusher) checkBranch(repo *api.Repo, branch git.Branch) error {
 	indexed := ParseOrigin(repo.Source).Branch
-	if len(branch.ChosenFrom) == 0 || indexed == "" || IsBlank(repo) || p.isNamedNow {
+	if len(branch.ChosenFrom) == 0 || indexed == "" || IsBlank(repo) || p.source.TakeOver {
 		return nil
 	}
 	for ref := range branch.ChosenFrom {

@@ -39,7 +39,7 @@ func (p *pusher) locate(ctx context.Context) error {
 	if found, err := p.source.Locate(ctx, p.client); found || err != nil {
 		return err
 	}
-	if p.source.TakeOver {
+	if p.source.isHooks {
 		return p.followRenames(ctx, names) // Its folder's repositories of other names aren't meant.
 	}
 	byFolder, err := p.options.places()
@@ -100,7 +100,7 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}
-	p.source.Name, p.source.TakeOver = repo.Name, false
+	p.source.Name = repo.Name
 	return nil
 }
 
@@ -108,7 +108,7 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 func (p *pusher) lookup(ctx context.Context) (*api.Repo, error) {
 	name := p.source.Name
 	repo, err := Lookup(ctx, p.client, name)
-	if repo != nil || err != nil || p.isNamedNow || p.options.Base != nil {
+	if repo != nil || err != nil || p.source.TakeOver || p.options.Base != nil {
 		return repo, err
 	}
 	if err := p.followRenames(ctx, []string{name}); err != nil || p.source.Name == name {

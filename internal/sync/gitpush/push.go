@@ -147,14 +147,13 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		options.Public = nil
 	}
 	p := pusher{client: c, source: source, options: options}
-	p.isNamedNow = source.TakeOver && !source.IsHooks
 	if options.Base != nil {
 		return p.push(ctx)
 	}
 	if options.places == nil {
 		p.options.places = newPlaces(ctx, c)
 	}
-	if !p.isNamedNow {
+	if !source.TakeOver {
 		if err := p.locate(ctx); err != nil {
 			return Result{}, err
 		}
@@ -200,8 +199,6 @@ type pusher struct {
 	options Options
 	// before is the repository as the last attempt found it, or nil if there was none.
 	before *api.Repo
-	// isNamedNow says that the user has named the repository for this very push, and not once in a hook's settings.
-	isNamedNow bool
 	// branchNote and clonesNote are what the attempt is to leave in the source as Notes.Branch and Notes.Without. A branchNote of "" changes nothing.
 	branchNote, clonesNote string
 	// uploadAll is set once the server has refused a blob that it said it had.

@@ -222,17 +222,44 @@ func TestAHookFindsItsRepositoryAfterARename(t *testing.T) {
 	require.Equal(t, []string{"o/again"}, pushUnnamed(t, s, repo.Path))
 }
 
+// pushByHook pushes as a hook does whose spur.repo is o/r.
+func pushByHook(t *testing.T, s *pushtest.Server, path string) error {
+	source, err := gitpush.Open(path)
+	require.NoError(t, err)
+	source.NameAsHook("o/r")
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+	return err
+}
+
+func TestAHooksConfiguredNameTakesOverNothing(t *testing.T) {
+	for name, open := range audiences {
+		s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+		repo.Commit(files{"a": "1"})
+		require.NoError(t, pushByHook(t, s, repo.Path))
+		open(s)
+		repo.Write(files{"a": "2"})
+		repo.Git("commit", "--all", "--amend", "--no-edit")
+		require.NoError(t, pushByHook(t, s, repo.Path), "a force-push")
+
+		fork := pushtest.Folder(t, t.TempDir(), nil)
+		fork.Git("clone", repo.Path, ".")
+		fork.Commit(files{"a": "secret"})
+		require.ErrorContains(t, pushByHook(t, s, fork.Path), "comes from", name)
+		require.NoError(t, os.RemoveAll(repo.Path))
+		pushtest.Init(t, repo.Path).Commit(files{"b": "secret"})
+		require.ErrorContains(t, pushByHook(t, s, repo.Path), "another repository", name)
+		require.Equal(t, files{"a": "2"}, s.Files("o/r"), name)
+
+		push(t, s, "o/r", fork.Path)
+		fork.Commit(files{"a": "3"})
+		require.NoError(t, pushByHook(t, s, fork.Path), "once the name has been typed")
+	}
+}
+
 func TestOnlyTheHooksConfiguredNameFollowsARename(t *testing.T) {
 	s, repo := pushed(t)
 	s.PushOnly = true
-	hook := func() error {
-		source, err := gitpush.Open(repo.Path)
-		require.NoError(t, err)
-		source.NameAs("o/r")
-		source.IsHooks = true
-		_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
-		return err
-	}
+	hook := func() error { return pushByHook(t, s, repo.Path) }
 	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
 	repo.Commit(files{"a": "2"})
 	require.NoError(t, hook())

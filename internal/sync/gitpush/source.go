@@ -23,8 +23,8 @@ type Source struct {
 	IsNested bool
 	// IsFound says that the user gave a folder above it, and not its own path. Then --public applies only if WhyWithheld has no reason.
 	IsFound bool
-	// IsHooks says that its name comes from a hook's settings. That was given once, where a --repo that is typed is meant now.
-	IsHooks bool
+	// isHooks says that its name comes from a hook's settings.
+	isHooks bool
 	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.
 	isDivided bool
 	// earlierDivision is what is known of whether an earlier release, which left no mark, has divided this plain folder.
@@ -87,6 +87,10 @@ func (s *Source) NameAs(name string) {
 		plain.withWorkTrees = true
 	}
 }
+
+// NameAsHook gives the source the name in a hook's settings. That was given once, where a --repo that is
+// typed is meant now. So it follows a rename, and takes over nothing: the name may since have gone to other code.
+func (s *Source) NameAsHook(name string) { s.Name, s.Aliases, s.isHooks = name, nil, true }
 
 // IsGit tells a git repository from a plain folder.
 func (s *Source) IsGit() bool {
