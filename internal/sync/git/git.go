@@ -55,7 +55,7 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 		global = append(global, "-c", setting)
 	}
 	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
-	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), namesRepo), r.Env, noPrompts, []string{"GIT_ALLOW_PROTOCOL=" + r.Protocols})
+	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), isCallersOwn), r.Env, noPrompts, []string{"GIT_ALLOW_PROTOCOL=" + r.Protocols})
 	cmd.Stderr = &cmd.stderr
 	// In a session of its own, git has no terminal for ssh to prompt on, and its helpers stop with it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -64,14 +64,15 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 	return cmd
 }
 
-// namesRepo reports a variable that points git at a part of one repository, whatever --git-dir
-// says. A hook or a wrapper sets these for its own, which a fetch or a gc here would then change.
-// They are those of `git rev-parse --local-env-vars`, less the user's settings.
-func namesRepo(variable string) bool {
+// isCallersOwn reports a variable that changes how git reads paths, or points it at a part of one repository, whatever
+// --git-dir says. A hook or a wrapper sets these for its own, which a fetch or a gc here would then change.
+// The latter are those of `git rev-parse --local-env-vars`, less the user's settings.
+func isCallersOwn(variable string) bool {
 	name, _, _ := strings.Cut(variable, "=")
 	return slices.Contains([]string{
 		"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_IMPLICIT_WORK_TREE", "GIT_PREFIX", "GIT_INDEX_FILE",
 		"GIT_OBJECT_DIRECTORY", "GIT_ALTERNATE_OBJECT_DIRECTORIES", "GIT_GRAFT_FILE", "GIT_SHALLOW_FILE",
+		"GIT_LITERAL_PATHSPECS", "GIT_GLOB_PATHSPECS", "GIT_NOGLOB_PATHSPECS", "GIT_ICASE_PATHSPECS",
 	}, name)
 }
 

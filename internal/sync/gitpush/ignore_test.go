@@ -107,3 +107,12 @@ func TestRulesAreReadAsPeopleSaveThem(t *testing.T) {
 		require.Empty(t, listed(t, writeFiles(t, map[string]string{".gitignore": "donn\xe9es/\n", "donn\xe9es/x": ""})))
 	}
 }
+
+func TestTheCallersWayOfReadingPathsIsIgnored(t *testing.T) {
+	for _, way := range []string{"LITERAL", "GLOB", "NOGLOB", "ICASE"} {
+		t.Run(way, func(t *testing.T) {
+			t.Setenv("GIT_"+way+"_PATHSPECS", "1")
+			require.Equal(t, []string{"a"}, listed(t, writeFiles(t, map[string]string{".gitignore": "b", "a": "", "b": ""})))
+		})
+	}
+}
