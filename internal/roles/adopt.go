@@ -33,6 +33,14 @@ func adoptStoreCommand() *cobra.Command {
 }
 
 func (c *clusterStore) adopt(ctx context.Context) error {
+	// A cluster that runs would go on taking pushes into its old store, and give them up at its next start.
+	if c.settings != nil || c.ofMachine {
+		lock, err := lockFolder(ctx, c.data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	if err := c.store.createAlone(); err != nil {
 		return err
 	}

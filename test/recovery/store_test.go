@@ -151,3 +151,12 @@ func TestUpGoesOnWithTheStoreThatWasAdopted(t *testing.T) {
 	push(t, c.Admin, "o/b", "two")
 	require.NotEmpty(t, glob(t, adopted, "??", "*.bundle.*"))
 }
+
+func TestAClusterThatRunsAdoptsNoStore(t *testing.T) {
+	t.Parallel()
+	c, other := harness.Up(t, small...), filepath.Join(t.TempDir(), "store")
+	output := harness.Run(t, "", "adopt-store", "--data", c.Dir, "--store", other)
+	require.NotZero(t, output.ExitCode)
+	require.Contains(t, output.Stderr, "in use by another spur process")
+	require.NoDirExists(t, other)
+}
