@@ -6,8 +6,20 @@
 
 **Cause.** The leader stores the archive's closing object first, and checks the store afterwards. When that check failed, the object stayed.
 
-**Fix.** A closing object is deleted if the check after it fails. By reading, it still stays if the process is killed between the two, the close's time has run out, the store refuses the deletion, or a slow `PUT` has left a second copy.
+**Fix.** A closing object is deleted if the check after it fails.
 
-**Tests.** `TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed`.
+**What remains.** Real processes ran on an S3 server that put a snapshot in the store's place at the first closing `PUT`. The snapshot lacked the last push's bundle.
+
+| After that `PUT` | Closing objects left | `spur recover` |
+|---|---|---|
+| Nothing else goes wrong | 0 | Asks for `--accept-loss` |
+| Reads hang until the close's time has run out | 1 | `No answered write is missing` |
+| The catalog is killed | 1 | The same |
+| Its answer is a second late, so that a second endpoint is asked too | 1 | The same |
+
+No fix was built. More time for the deletion would mend only the second row, and would cost a real store that is slow its clean stop.
+Only the recovery can mend all three, by asking that some other object of the archive reaches the last push. But a real store fails that too, if the stop cut a push's entry short just after an object was stored, and `--accept-loss` ends every token.
+
+**Tests.** `TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed`. The rest is a known issue: `…AndFallsSilentDoesNotEndClosed` is expected to fail.
 
 **Cost.** If that check fails for another reason, a later recovery may ask for `--accept-loss`.

@@ -11,8 +11,11 @@ const CodeOtherStore = "other_store"
 // CodeNotStored says that the leader's store lacks an object that the caller has just stored. No caller of the API sees it.
 const CodeNotStored = "not_stored"
 
-// CodeSlowStore says that the leader's store has taken all of a call's time. No caller of the API sees it.
+// CodeSlowStore says that the leader has given up waiting for its store. No caller of the API sees it.
 const CodeSlowStore = "slow_store"
+
+// CodeStillChecking says that the leader is waiting for its store, and wants the command again, with the same id. No caller of the API sees it.
+const CodeStillChecking = "still_checking"
 
 // LeaderSeparator follows the address in the name of a catalog, as in Batch.Leader.
 const LeaderSeparator = "#"

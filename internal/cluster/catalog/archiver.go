@@ -23,6 +23,8 @@ const (
 	archiveEvery = time.Second
 	// archiveTimeout gives a large object time, and gives up on a store that hangs.
 	archiveTimeout = 30 * time.Second
+	// resumeTimeout is the same for the start of a term, which makes a dozen requests in a row.
+	resumeTimeout = 12 * storeSilence
 	// maxNewBytes bounds the entries that one object adds. It is 15 seconds at peak.
 	maxNewBytes = 8 << 20
 	// The archiver keeps the newest maxRecent entries in memory, up to maxNewBytes in all. That saves
@@ -145,12 +147,12 @@ func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
 
 // extendArchive stores one object, which goes no further than meta's epoch.
 func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wire.Meta, anchor []*wire.Checkpoint) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	a := &r.archiver
 	if err := r.resumeArchive(ctx); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	a := &r.archiver
 	fresh, err := r.entriesBetween(ctx, a.next, meta.Epoch)
 	if err != nil {
 		return err
@@ -221,6 +223,8 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 	if a.term == term {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
 	// Pushes then needn't wait for the listings, which may take seconds.
 	if meta := r.state.Meta(); meta.Archived != "" && r.checkCurrent(ctx, meta) == nil {
 		a.seen.archived.Store(&[]string{meta.Archived})

@@ -156,6 +156,7 @@ type replica struct {
 	late         lateObjects
 	questions    singleflight.Group
 	swapChecks   *rate.Limiter
+	checks       checks
 	ailment      ailment
 	// storeKeepsTimes is nil until a stamp that differs has given cause to find out.
 	storeKeepsTimes atomic.Pointer[bool]
@@ -195,7 +196,7 @@ func (s *Server) runReplica(running context.Context) error {
 	r := &replica{
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
-		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst),
+		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst), checks: checks{byID: map[string]*check{}},
 	}
 	var loops sync.WaitGroup
 	loops.Go(r.follow)

@@ -61,6 +61,8 @@ type cluster struct {
 	undeletable sync.Map
 	// unreadable holds the names for which it fails their reads.
 	unreadable sync.Map
+	// storeDelay is how long it takes over each of their reads, writes and listings of the archive.
+	storeDelay atomic.Int64
 	// stampsAreNow makes it give the present as every stamp.
 	stampsAreNow atomic.Bool
 	// archiveUnlistable makes it fail their listings of the archive.
@@ -234,6 +236,13 @@ type memberStore struct {
 
 func (s memberStore) mounted() *memstore.Store { return cmp.Or(s.m.remounted.Load(), s.Store) }
 
+func (s memberStore) delay(ctx context.Context) error {
+	if delay := time.Duration(s.m.storeDelay.Load()); delay > 0 && !wait.Sleep(ctx, delay) {
+		return ctx.Err()
+	}
+	return nil
+}
+
 func (s memberStore) PutAs(ctx context.Context, name string, data []byte) error {
 	return s.mounted().PutAs(ctx, name, data)
 }
@@ -246,6 +255,9 @@ func (s memberStore) List(ctx context.Context, each func(string) error) error {
 }
 
 func (s memberStore) ListArchive(ctx context.Context, each func(string) error) error {
+	if err := s.delay(ctx); err != nil {
+		return err
+	}
 	if s.m.archiveUnlistable.Load() {
 		return syscall.EIO
 	}
@@ -264,6 +276,9 @@ func (s memberStore) Delete(ctx context.Context, name string) error {
 }
 
 func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if err := s.delay(ctx); err != nil {
+		return "", err
+	}
 	if s.m.storeFull.Load() || s.m.cutFromStore.Load() || s.m.cannotCheckpoint.Load() && cluster != objstore.Archive {
 		return "", syscall.ENOSPC
 	}
@@ -282,6 +297,9 @@ func (s memberStore) failsFor(name string) bool {
 }
 
 func (s memberStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := s.delay(ctx); err != nil {
+		return nil, err
+	}
 	if s.failsFor(name) {
 		return nil, syscall.EIO
 	}
@@ -292,6 +310,9 @@ func (s memberStore) Get(ctx context.Context, name string, offset, length int64)
 }
 
 func (s memberStore) Stamp(ctx context.Context, name string) (int64, error) {
+	if err := s.delay(ctx); err != nil {
+		return 0, err
+	}
 	if s.failsFor(name) {
 		return 0, syscall.EIO
 	}

@@ -67,6 +67,23 @@ func TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed(t *testing.
 	})
 }
 
+func TestASnapshotThatTakesTheStoresPlaceDuringAStopAndFallsSilentDoesNotEndClosed(t *testing.T) {
+	knownbug.Expect(t, "a closing object stays in a swapped store if the check after it never ends")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		snapshot, only := c.snapshotBeforePush(0), c.members[0]
+		only.onPut.Store(new(func(kind string) {
+			if strings.Contains(kind, string(archive.Closed)) {
+				only.remounted.Store(snapshot)
+				c.storeDelay.Store(int64(time.Hour))
+			}
+		}))
+		require.NoError(t, only.stop())
+		listing, err := archive.List(t.Context(), snapshot)
+		require.NoError(t, err)
+		require.NotEqual(t, archive.Closed, listing.Newest().Kind)
+	})
+}
+
 func TestACatalogOnASnapshotThatLacksOnlyTheLastPushLeavesTheLeadToAnother(t *testing.T) {
 	for range 10 { // Which of two followers stands first is random.
 		run(t, 3, func(t *testing.T, c *cluster) {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -22,14 +23,14 @@ import (
 const (
 	// findsAtOnce lets the largest push or checkpoint pass in a second or two.
 	findsAtOnce = 32
-	// findTime is just under what a caller gives the catalogs, so that it hears what they were waiting for.
-	findTime = 14 * time.Second
+	// storeSilence is how long the leader waits for any one answer of its store. It outlasts an attempt on S3, and the relief of a leader that is cut off.
+	storeSilence = 14 * time.Second
 	// swapCheckPace holds the checks of the marker to 100 a second, however many pushes there are. A lone push makes its two at once.
 	swapCheckPace  = 10 * time.Millisecond
 	swapCheckBurst = 2
 )
 
-var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader couldn't check in %v that it has what was stored", findTime)
+var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader has waited %v for it", storeSilence)
 
 // FindObject implements wire.CatalogServer.
 func (s *Server) FindObject(ctx context.Context, req *wire.ObjectName) (*wire.Empty, error) {
@@ -45,16 +46,12 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	if cmd.Store == nil {
 		return nil
 	}
-	finding, cancel := context.WithTimeoutCause(ctx, findTime, errSlowStore)
-	defer cancel()
-	err := r.findNewObjects(finding, cmd)
-	if err != nil && errors.Is(context.Cause(finding), errSlowStore) {
-		return errSlowStore
-	}
-	return err
+	return r.findNewObjects(ctx, cmd, func(ctx context.Context, objects []string) error {
+		return r.checks.await(ctx, r.ctx, string(cmd.Id), func(ctx context.Context) error { return r.keepFinding(ctx, objects) })
+	})
 }
 
-func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
+func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command, find func(context.Context, []string) error) error {
 	var objects []string
 	if err := r.read(func(v *state.View) error {
 		objects = v.NewObjects(cmd)
@@ -62,7 +59,7 @@ func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
 	}); err != nil || len(objects) == 0 {
 		return err
 	}
-	if err := r.find(ctx, objects); err != nil {
+	if err := find(ctx, objects); err != nil {
 		return err
 	}
 	if last := lastObjects(cmd.GetAccept(), objects); len(last) > 0 {
@@ -71,22 +68,47 @@ func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command) error {
 	return nil
 }
 
-// find first waits until the leader's own store has been checked in this term.
-func (r *replica) find(ctx context.Context, objects []string) error {
-	if err := r.until(ctx, func() bool { return !r.leads() || r.archiver.current.Load() == r.termStart.Load() }); err != nil {
-		return err
+// keepFinding gives a store that fails as long as one that is silent. The caller would try for ever, since each slow attempt renews its time.
+func (r *replica) keepFinding(ctx context.Context, objects []string) error {
+	for giveUp := time.Now().Add(storeSilence); ; {
+		err := r.find(ctx, objects)
+		if rpc.IsFinal(err) || !r.leads() || !wait.Sleep(ctx, tick) {
+			return err
+		}
+		if time.Now().After(giveUp) {
+			return api.Errorf(wire.CodeSlowStore, "Try again later.", "%v", err)
+		}
 	}
-	if !r.leads() {
-		return errNotLeader
+}
+
+func (r *replica) find(ctx context.Context, objects []string) error {
+	if err := r.awaitOwnStore(ctx); err != nil {
+		return err
 	}
 	err := r.findInOwnStore(ctx, objects)
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, errSlowStore):
+		return err
 	case errors.Is(err, objstore.ErrNotFound):
 		return api.Errorf(wire.CodeNotStored, "Give every process the same --store.", "the store of the catalogs' leader lacks what was just stored: %v", err)
 	}
 	return rpc.Unavailable("the catalogs' leader can't read the object store: %v", err)
+}
+
+// awaitOwnStore waits until the leader has checked its own store in this term, and no longer holds commands back for the archive.
+func (r *replica) awaitOwnStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, storeSilence, errSlowStore)
+	defer cancel()
+	err := r.until(ctx, func() bool {
+		return !r.leads() || r.archiver.current.Load() == r.termStart.Load() && !r.awaitsArchive()
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if !r.leads() {
+		return errNotLeader
+	}
+	return nil
 }
 
 // findInOwnStore checks the marker before and after, since another store may take the place of the leader's, or give it back, at any moment.
@@ -95,6 +117,9 @@ func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
 		return err
 	}
 	lookup := r.findAll(ctx, objects)
+	if errors.Is(lookup, errSlowStore) {
+		return lookup
+	}
 	// A leader on the wrong store blames no uploader. The command waits for the next leader.
 	return cmp.Or(r.awaitSwapCheck(ctx), lookup)
 }
@@ -123,11 +148,13 @@ func (r *replica) findAll(ctx context.Context, objects []string) error {
 	return finds.Wait()
 }
 
-// askStore runs ask, or joins the same question if that is under way. It returns when ctx ends, even if a mount hangs.
+// askStore runs ask, or joins the same question if that is under way. It returns in time even if a mount hangs.
 func (r *replica) askStore(ctx context.Context, question string, ask func() error) error {
 	select {
 	case answer := <-r.questions.DoChan(question, func() (any, error) { return nil, ask() }):
 		return answer.Err
+	case <-time.After(storeSilence):
+		return errSlowStore
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -474,37 +473,4 @@ func requireRefusesItsStore(t *testing.T, only *member) {
 	only.start()
 	time.Sleep(3 * unfitElectionAfter)
 	require.ErrorIs(t, only.stop(), archive.ErrOtherStore)
-}
-
-func TestAPushThatASlowStoreHoldsUpIsToldSo(t *testing.T) {
-	run(t, 3, func(t *testing.T, c *cluster) {
-		c.report()
-		bundle := c.upload(c.store, "bundle")
-		for _, m := range c.members {
-			m.afterGet.Store(new(func(name string) {
-				if name == bundle {
-					time.Sleep(2 * findTime)
-				}
-			}))
-		}
-		err := c.submitFrom(c.store, acceptOf("o/a", bundle))
-		require.True(t, api.HasCode(err, api.CodeUnavailable), err)
-		require.ErrorContains(t, err, "the object store is too slow")
-		time.Sleep(2 * findTime)
-	})
-}
-
-func TestAPushLandsThoughEachRequestToTheStoreTakesSeconds(t *testing.T) {
-	knownbug.Expect(t, "a push gets 503 if each request to the store takes over about four seconds")
-	const each = 8 * time.Second
-	run(t, 1, func(t *testing.T, c *cluster) {
-		c.report()
-		bundle := c.upload(c.store, "bundle")
-		only := c.members[0]
-		only.afterGet.Store(new(func(string) { time.Sleep(each) }))
-		err := c.submitFrom(c.store, acceptOf("o/a", bundle))
-		only.afterGet.Store(nil)
-		time.Sleep(2 * each)
-		require.NoError(t, err)
-	})
 }

@@ -48,7 +48,7 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 
 // command runs one of the leader's own. It looks for the new objects as for a push's, since the store may have changed during their upload.
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
-	if err := r.findNewObjects(ctx, cmd); err != nil {
+	if err := r.findNewObjects(ctx, cmd, r.find); err != nil {
 		return nil, err
 	}
 	cmd.Id = wire.NewCommandID()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -34,8 +35,8 @@ type cluster struct {
 	*Ingester
 	*memstore.Store
 	t testing.TB
-	// putTime is how long each write takes.
-	putTime time.Duration
+	// putTime is how long each write takes, and acceptTime each command.
+	putTime, acceptTime time.Duration
 
 	mu      sync.Mutex
 	epoch   uint64
@@ -133,6 +134,9 @@ func (c *cluster) Lookup(context.Context, wire.Point, []blob.ID, bool) (map[blob
 }
 
 func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Result, error) {
+	if c.acceptTime > 0 && !wait.Sleep(ctx, c.acceptTime) {
+		return nil, ctx.Err()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	accept := command.GetAccept()

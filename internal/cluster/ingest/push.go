@@ -23,6 +23,9 @@ import (
 const (
 	// pinAfter spares a usual push the cost of a pin. Horizons are minutes behind.
 	pinAfter = time.Second
+	// acceptTimeout lets a slow store be checked twice, as after a change of leader. A store that is silent, or
+	// catalogs without a leader, are given up much sooner, by the step that waits for them.
+	acceptTimeout = 100 * time.Second
 	// maxParsers can parse and hash faster than one goroutine can read.
 	maxParsers = 8
 
@@ -142,7 +145,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 // submit lands the push unless the client has gone. One that another write overtakes needs no new upload.
 func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPushRequest, error) {
 	defer observe(inAccept, time.Now())
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash

@@ -276,3 +276,13 @@ func TestAWaitThatTheGatewayEndsDoesNotPassForLostData(t *testing.T) {
 		require.Len(t, c.accepts, 1)
 	})
 }
+
+func TestAPushOutwaitsTheLeadersChecksOfASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.acceptTime = 3 * catalogTimeout
+		_, err := c.Push(t.Context(), Sender{}, body(full("c1"), inline("a", "1")), "", false)
+		require.NoError(t, err)
+		require.Len(t, c.accepts, 1)
+	})
+}

@@ -28,6 +28,8 @@ const (
 	// markerWait outlasts an election and the new leader's first look at its store. markerPause spaces the looks meanwhile.
 	markerWait  = 3 * time.Second
 	markerPause = 200 * time.Millisecond
+	// proofTime bounds a command's look for the marker, and its wait for a new leader to log one.
+	proofTime = 15 * time.Second
 )
 
 // Prover remembers the marker that a process last found in its store. It is safe for concurrent use.
@@ -90,13 +92,10 @@ type Catalog struct {
 
 // Submit runs a command with the proof. If a new leader has changed the marker meanwhile, it looks for that one and goes round again.
 func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command) (*wire.Result, error) {
+	var firstRefusal time.Time
 	for refused := false; ; refused = true {
 		if refused || !p.last.Load().fresh() {
-			marker, err := catalog.Marker(ctx)
-			if err != nil {
-				return nil, err
-			}
-			if err := p.Prove(ctx, marker, catalog.Marker); err != nil {
+			if err := p.proveCurrent(ctx, catalog.Marker); err != nil {
 				return nil, err
 			}
 		}
@@ -116,8 +115,23 @@ func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command)
 		if !api.HasCode(err, wire.CodeOtherStore) {
 			return result, err
 		}
-		if refused && !wait.Sleep(ctx, retryPause) {
+		switch {
+		case !refused:
+			firstRefusal = time.Now()
+		case time.Since(firstRefusal) > proofTime:
+			return nil, api.Errorf(api.CodeUnavailable, "Try again later.", "the catalogs' leader has yet to mark the object store")
+		case !wait.Sleep(ctx, retryPause):
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func (p *Prover) proveCurrent(ctx context.Context, current CurrentMarker) error {
+	marker, err := current(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofTime)
+	defer cancel()
+	return p.Prove(ctx, marker, current)
 }

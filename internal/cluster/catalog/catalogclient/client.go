@@ -252,7 +252,16 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	if len(cmd.Id) == 0 {
 		cmd.Id = wire.NewCommandID()
 	}
-	result, err := askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Submit, wire.CatalogClient.RelaySubmit), cmd)
+	submit := orRelayed(c, wire.CatalogClient.Submit, wire.CatalogClient.RelaySubmit)
+	result, err := askLeader(ctx, c, submit, cmd)
+	// callTimeout is for finding a leader. One that waits for its store says so, and each such answer renews it.
+	for api.HasCode(err, wire.CodeStillChecking) {
+		checking := err
+		result, err = askLeader(ctx, c, submit, cmd)
+		if !rpc.IsFinal(err) && ctx.Err() != nil {
+			return nil, rpc.Unavailable("%v", checking)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
