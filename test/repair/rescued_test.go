@@ -134,7 +134,7 @@ func TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard(t *testing.T) {
 	require.Eventually(t, func() bool { return damaged() > 0 }, harness.Patience, time.Second, "nothing is damaged")
 	former.Start()
 
-	require.Eventually(t, func() bool { return damaged() == 0 }, harness.Patience, time.Second, "repositories are still damaged")
+	require.Eventually(t, func() bool { return damaged() == 0 }, 20*time.Second, time.Second, "repositories are still damaged")
 	c.requireAll(w)
 }
 
