@@ -37,6 +37,9 @@ func (f *Found) Notice(ctx context.Context) (notice string) {
 	if len(f.Loose) > 0 {
 		notice = fmt.Sprintf("Left out %s lying beside the repositories, such as %q.\n", english.Plural(len(f.Loose), "file", ""), f.Loose[0])
 	}
+	for _, path := range f.rulesAbove() {
+		notice += fmt.Sprintf("The rules of %q count too. To keep a file that they leave out, add a ! rule to its own folder's .gitignore.\n", path)
+	}
 	paths := f.LeftOutRepos(ctx)
 	if len(paths) > 0 {
 		notice += "Left out the repositories in hidden or ignored folders. To index one, give its path.\n"
@@ -48,6 +51,19 @@ func (f *Found) Notice(ctx context.Context) (notice string) {
 		notice += "  There may be more.\n"
 	}
 	return notice
+}
+
+// rulesAbove returns the .gitignore files outside work trees that count for the plain folders, from above those that the user named.
+func (f *Found) rulesAbove() (files []string) {
+	asked := map[string]bool{}
+	for _, source := range f.Sources {
+		if plain, isPlain := source.tree.(*folder); isPlain && !asked[plain.named()] {
+			asked[plain.named()] = true
+			files = append(files, rulesAbove(plain.named())...)
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
 }
 
 // Discover opens each path as one source or, if git repositories lie under it, as those and the
@@ -69,13 +85,13 @@ func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, 
 }
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
+	roots, err := openInnerFirst(paths)
+	if err != nil {
+		return Found{}, err
+	}
 	var found Found
 	given := map[string]bool{}
-	for _, path := range paths {
-		root, err := Open(path)
-		if err != nil {
-			return Found{}, err
-		}
+	for _, root := range roots {
 		given[root.Origin.Place] = true
 		if root.IsGit() {
 			found.Sources = append(found.Sources, root)
@@ -104,6 +120,19 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		}
 	}
 	return found, nil
+}
+
+// openInnerFirst makes the order of the paths count for nothing. What lies under several is read as the nearest has it.
+func openInnerFirst(paths []string) (roots []*Source, err error) {
+	for _, path := range paths {
+		root, err := Open(path)
+		if err != nil {
+			return nil, err
+		}
+		roots = append(roots, root)
+	}
+	slices.SortFunc(roots, func(a, b *Source) int { return strings.Compare(b.Path, a.Path) })
+	return roots, nil
 }
 
 // addRepos is given the path of a repository under root, and then those of the repositories inside it.

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -216,12 +217,26 @@ func (ig *ignorer) close() (err error) {
 	return err
 }
 
-// ruleTop returns the highest folder whose rules count for a plain folder: the git work tree that it lies in, or else itself.
+// ruleTop returns the highest folder whose rules count for a plain folder: the git work tree that it lies in, or else the root.
+// Any folder above may have been named in an earlier push, and what that left out must stay out.
 func ruleTop(dir string) string {
 	for above := dir; above != filepath.Dir(above); above = filepath.Dir(above) {
 		if isRepo(above) {
 			return above
 		}
 	}
-	return dir
+	return fileSystemRoot
+}
+
+// rulesAbove returns the .gitignore files above a folder that lies in no work tree. Git wouldn't read those, so the user is told.
+func rulesAbove(dir string) (files []string) {
+	for _, way := range slices.DeleteFunc(waysTo(dir), liesInRepo) {
+		for ; way != fileSystemRoot; way = filepath.Dir(way) {
+			path := filepath.Join(filepath.Dir(way), ignoreFile)
+			if rules, _, _ := readRules(path); len(rules) > 0 { // The push reports one that can't be read.
+				files = append(files, path)
+			}
+		}
+	}
+	return files
 }

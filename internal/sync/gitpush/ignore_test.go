@@ -21,9 +21,9 @@ func writeFiles(t *testing.T, files map[string]string) string {
 	return root
 }
 
-// listed returns the files of each plain folder that a push of path would send, but for the rules themselves.
-func listed(t *testing.T, path string) (paths []string) {
-	found, err := Discover(t.Context(), []string{path})
+// listed returns the files of each plain folder that a push of the given paths would send, but for the rules themselves.
+func listed(t *testing.T, given ...string) (paths []string) {
+	found, err := Discover(t.Context(), given)
 	require.NoError(t, err)
 	for _, source := range found.Sources {
 		if source.IsGit() {
@@ -90,6 +90,31 @@ func TestRulesAboveCountBesideARepositoryAndThroughALink(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(top, "part/module/.git"), 0o755))
 	require.Equal(t, []string{"main"}, listed(t, filepath.Join(top, "part")))
 	require.Equal(t, []string{"main"}, listed(t, link))
+}
+
+func TestAFolderHasTheSameFilesHoweverItIsReached(t *testing.T) {
+	top := writeFiles(t, map[string]string{".gitignore": "*.env", "notes/a": "", "notes/p.env": "", "lib/.git/HEAD": ""})
+	notes, link := filepath.Join(top, "notes"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(notes, link))
+	for _, given := range [][]string{{top}, {top, notes}, {notes, top}, {notes}, {link}} {
+		require.Equal(t, []string{"a"}, listed(t, given...), given)
+	}
+	found, err := Discover(t.Context(), []string{notes})
+	require.NoError(t, err)
+	require.Contains(t, found.Notice(t.Context()), filepath.Join(top, ignoreFile))
+
+	pushtest.Folder(t, top, pushtest.Files{".gitignore": "*.env\nnotes/"})
+	require.Empty(t, listed(t, top))
+	for _, given := range [][]string{{top, notes}, {notes, top}, {notes}} {
+		require.Equal(t, []string{"a"}, listed(t, given...), "one that is named is wanted: %v", given)
+	}
+}
+
+func TestTheRulesAboveBothEndsOfALinkCount(t *testing.T) {
+	near := writeFiles(t, map[string]string{".git/HEAD": "", ".gitignore": "a"})
+	far := writeFiles(t, map[string]string{".gitignore": "b", "site/a": "", "site/b": "", "site/c": ""})
+	require.NoError(t, os.Symlink(filepath.Join(far, "site"), filepath.Join(near, "link")))
+	require.Equal(t, []string{"c"}, listed(t, filepath.Join(near, "link")))
 }
 
 func TestRulesAreReadAsPeopleSaveThem(t *testing.T) {
