@@ -57,6 +57,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	var status error
+	if options.Public != nil && !p.public {
+		status = closeUnreached(cmd, c, found.Unreached)
+	}
 	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
 		if result.Withheld != "" {
 			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s. To open it, give its path.\n", source.Path, result.Withheld)
@@ -70,6 +73,21 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		}
 	})
 	return cmp.Or(cmd.Context().Err(), status)
+}
+
+// closeUnreached lets --public=false on a folder reach all that the server has from under it.
+func closeUnreached(cmd *cobra.Command, c *client.Client, all []gitpush.Unreached) (status error) {
+	for _, unreached := range all {
+		names, err := unreached.MakePrivate(cmd.Context(), c)
+		for _, name := range names {
+			notef(cmd.ErrOrStderr(), "%s is now private, and keeps its old files.\n", name)
+		}
+		if err != nil {
+			report(cmd, err)
+			status = exitError
+		}
+	}
+	return status
 }
 
 func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string) (gitpush.Found, error) {

@@ -22,6 +22,10 @@ type Found struct {
 	Sources []*Source
 	// Repeats are the nested repositories that are no sources as such, since a link or a path that was given reaches them too.
 	Repeats []*Source
+	// Unreached is filled in only by DiscoverFor.
+	Unreached []Unreached
+	// searched are the plain folders that were named, and the links in them that lead to repositories.
+	searched []string
 	// Loose lists the files that lie beside repositories, and so belong to none.
 	Loose []string
 	// hidden lists the folders that weren't searched to the end, and workTrees those whose ignored folders were passed over.
@@ -40,17 +44,34 @@ func (f *Found) Notice(ctx context.Context) (notice string) {
 	for _, path := range f.rulesAbove() {
 		notice += fmt.Sprintf("The rules of %q count too. To keep a file that they leave out, add a ! rule to its own folder's .gitignore.\n", path)
 	}
+	if len(f.Unreached) > 0 {
+		notice += "Left out these, so what the server has from them isn't updated. To update one, give its path.\n"
+	}
+	for _, u := range f.Unreached {
+		notice += fmt.Sprintf("  %q\n", u.Path)
+	}
 	paths := f.LeftOutRepos(ctx)
+	mayBeMore := len(paths) == maxLeftOut
+	paths = slices.DeleteFunc(paths, f.isUnreached)
 	if len(paths) > 0 {
 		notice += "Left out the repositories in hidden or ignored folders. To index one, give its path.\n"
 	}
 	for _, path := range paths {
 		notice += fmt.Sprintf("  %q\n", path)
 	}
-	if len(paths) == maxLeftOut {
+	if mayBeMore {
 		notice += "  There may be more.\n"
 	}
 	return notice
+}
+
+// places returns those of the sources.
+func (f *Found) places() map[string]bool {
+	places := map[string]bool{}
+	for _, source := range f.Sources {
+		places[source.Origin.Place] = true
+	}
+	return places
 }
 
 // rulesAbove returns the .gitignore files outside work trees that count for the plain folders, from above those that the user named.
@@ -101,7 +122,11 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 		if err != nil {
 			return Found{}, err
 		}
+		found.searched = append(found.searched, root.Path)
 		for _, repo := range inside.repos {
+			if isSymlink(repo) {
+				found.searched = append(found.searched, repo)
+			}
 			found.addRepos(root.Path, s.withNested(ctx, repo))
 		}
 		found.addFolders(root.Path, inside, s.reposIn(ctx, inside.hidden))

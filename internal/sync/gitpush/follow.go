@@ -86,6 +86,8 @@ type followed struct {
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
+	// isLeftOut says that the user has been told so.
+	isLeftOut bool
 }
 
 func (f *follower) start(ctx context.Context) error {
@@ -188,7 +190,9 @@ func (f *follower) compare(ctx context.Context) {
 func (f *follower) changed(ctx context.Context) []*Source {
 	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
 	f.survey.remember(found.Sources)
-	f.survey.stopFollowingAllBut(found.Sources)
+	reached := found.places()
+	f.survey.stopFollowingAllBut(reached)
+	f.warnOfLeftOut(reached)
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
@@ -203,6 +207,17 @@ func (f *follower) changed(ctx context.Context) []*Source {
 		}
 	}
 	return changed
+}
+
+// warnOfLeftOut speaks once of each source that a look no longer finds, though its folder is still there.
+func (f *follower) warnOfLeftOut(reached map[string]bool) {
+	for path, state := range f.known {
+		isLeftOut := !reached[state.source.Origin.Place] && state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
+		if isLeftOut && !state.isLeftOut {
+			f.Log.Warn("this is now left out, so its repository isn't updated; to follow it, give its path", "path", path, "repo", state.source.Name)
+		}
+		state.isLeftOut = isLeftOut
+	}
 }
 
 // hasReturned reports a plain folder that a look has missed since its push. It counts as followed only after another.

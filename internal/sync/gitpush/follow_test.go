@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -445,4 +446,19 @@ func TestPlainFilesMayTakeThePathOfACloneThatAFollowerFoundGone(t *testing.T) {
 	site.Write(pushtest.Files{".deps/x/b": "2"})
 	f.look(t.Context())
 	require.Equal(t, pushtest.Files{"a": "1", ".deps/x/b": "2"}, s.Files("me/site"))
+}
+
+func TestAFollowerSaysOnceThatARepositoryIsNowLeftOut(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	outer := pushtest.Init(t, src.Join("outer"))
+	pushtest.Init(t, outer.Join("inner")).Commit(pushtest.Files{"b": "1"})
+	f := newFollower(t, s, src.Path)
+	var log strings.Builder
+	f.Log = slog.New(slog.NewTextHandler(&log, nil))
+	outer.Commit(pushtest.Files{".gitignore": "inner"})
+	for range 2 {
+		f.askedAt = time.Time{}
+		f.look(t.Context())
+	}
+	require.Equal(t, 1, strings.Count(log.String(), "repo=outer/inner"))
 }

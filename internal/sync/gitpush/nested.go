@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"bufio"
 	"context"
 	"io/fs"
 	"os"
@@ -31,7 +32,7 @@ func (s *survey) reposInside(ctx context.Context, path string) (repos []string) 
 		inside, _ := s.search(path) // Its own push is refused anyway.
 		return slices.DeleteFunc(inside.repos, isSymlink)
 	}
-	for _, name := range untrackedRepos(ctx, path) {
+	for _, name := range innerRepos(ctx, path) {
 		inner := filepath.Join(path, name)
 		above := strings.Split(name, string(filepath.Separator))
 		if !slices.ContainsFunc(above[:len(above)-1], isHidden) && !isLinked(inner) {
@@ -47,7 +48,7 @@ func isSymlink(path string) bool {
 	return err == nil && info.Mode().Type() == fs.ModeSymlink
 }
 
-// isLinked reports a work tree whose git directory is elsewhere: a submodule that another branch has, or a second checkout.
+// isLinked reports a work tree whose git directory is elsewhere: a submodule, or a second checkout.
 func isLinked(workTree string) bool {
 	info, err := os.Lstat(filepath.Join(workTree, ".git"))
 	return err == nil && info.Mode().IsRegular()
@@ -55,7 +56,42 @@ func isLinked(workTree string) bool {
 
 func isOwnRepo(path string) bool { return isRepo(path) && !isLinked(path) }
 
-// untrackedRepos returns the repositories inside a work tree that git neither tracks nor ignores, by their paths from there.
+// innerRepos returns the repositories inside a work tree that git doesn't ignore, by their paths from there.
+func innerRepos(ctx context.Context, workTree string) []string {
+	return slices.Concat(untrackedRepos(ctx, workTree), trackedRepos(ctx, workTree))
+}
+
+// trackedRepos returns those that the index has a commit for. `git add -A` puts any nested one there, as if it were a submodule.
+func trackedRepos(ctx context.Context, workTree string) (repos []string) {
+	repo, found := findWorkTree(workTree)
+	if !found {
+		return nil
+	}
+	resolved := resolve(workTree)
+	for entry, err := range (gitTree{repo}).list(ctx, []string{"ls-files", "-z", "--stage", "--full-name", ":/"}, nextGitlink) {
+		// A link that has taken its place may lead back up. A damaged index is left for git to report.
+		if path := filepath.Join(resolved, entry.path); err == nil && isRepo(path) && resolve(path) == path {
+			repos = append(repos, filepath.FromSlash(entry.path))
+		}
+	}
+	return slices.Compact(repos) // One that is in conflict has several entries.
+}
+
+// nextGitlink reads "MODE OBJECT STAGE\tPATH\0".
+func nextGitlink(out *bufio.Reader) (file, bool, error) {
+	record, err := field(out)
+	header, path, _ := strings.Cut(record, "\t")
+	return file{path: path}, strings.HasPrefix(header, "160000 "), err
+}
+
+// findWorkTree reports false for a bare repository.
+func findWorkTree(path string) (git.Repo, bool) {
+	repo, found := git.Find(path)
+	repo.Env = []string{"GIT_WORK_TREE=" + path}
+	return repo, found && repo.Dir != path
+}
+
+// untrackedRepos returns those that git neither tracks nor ignores.
 func untrackedRepos(ctx context.Context, workTree string) (repos []string) {
 	for _, name := range untracked(ctx, workTree) {
 		// Git lists a work tree as a folder, and a bare repository file by file.
@@ -70,11 +106,10 @@ func untrackedRepos(ctx context.Context, workTree string) (repos []string) {
 
 // untracked lists such files of a work tree. A bare repository has none, and a damaged one is left for its own push to report.
 func untracked(ctx context.Context, workTree string, options ...string) []string {
-	repo, found := git.Find(workTree)
-	if !found || repo.Dir == workTree {
+	repo, found := findWorkTree(workTree)
+	if !found {
 		return nil
 	}
-	repo.Env = []string{"GIT_WORK_TREE=" + workTree}
 	list := repo.Command(ctx, append([]string{"ls-files", "-z", "--others", "--exclude-standard"}, options...)...)
 	list.Dir = workTree
 	names, _ := list.Output()
@@ -86,10 +121,7 @@ const maxLeftOut = 20
 
 // LeftOutRepos returns the paths of the repositories that were passed over, as they lie in hidden or ignored folders. It stops at maxLeftOut.
 func (f *Found) LeftOutRepos(ctx context.Context) (paths []string) {
-	met := map[string]bool{}
-	for _, source := range f.Sources {
-		met[source.Origin.Place] = true
-	}
+	met := f.places()
 	add := func(path string) (goOn bool) {
 		if place := LocalPlace(path); !met[place] && len(paths) < maxLeftOut {
 			met[place] = true
@@ -105,7 +137,7 @@ func (f *Found) LeftOutRepos(ctx context.Context) (paths []string) {
 		if !goOn {
 			break
 		}
-		folders := untrackedRepos(ctx, workTree)
+		folders := innerRepos(ctx, workTree)
 		folders = append(folders, untracked(ctx, workTree, "--ignored", "--directory")...)
 		for i, name := range folders {
 			folders[i] = filepath.Join(workTree, name)

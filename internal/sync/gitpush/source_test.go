@@ -55,7 +55,7 @@ func TestDiscover(t *testing.T) {
 func TestRepositoriesAreFoundAtAnyDepth(t *testing.T) {
 	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
 	outer := pushtest.Init(t, src.Join("outer"))
-	pushtest.Init(t, outer.Join("submodule")).Commit(files{"a": "1"})
+	pushtest.Init(t, outer.Join("submodule"), "--separate-git-dir", outer.Join(".git/module")).Commit(files{"a": "1"})
 	outer.Commit(files{"lib/a": "1"})
 	for _, path := range []string{"inner", "inner/.deeper", "lib/x/y"} {
 		pushtest.Init(t, outer.Join(path))

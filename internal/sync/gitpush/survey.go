@@ -21,12 +21,12 @@ type survey struct {
 	// listed says that the server's list has been read. A token that can only push can't do that.
 	listed bool
 	// These are by paths on any machine, since this one may have a new name. A long path has lost its end, so look one up by FolderOf.
-	// folderRepos came from plain folders, and clonesIn has the clones that their sources list. repoPaths has the place of each
+	// localRepos came from folders, and clonesIn has the clones that plain ones' sources list. repoPaths has the place of each
 	// git repository that the server has, and clonePaths those clones that are still folders.
-	folderRepos map[string][]*api.Repo
-	clonesIn    map[string][]string
-	repoPaths   map[string]string
-	clonePaths  map[string]string
+	localRepos map[string][]*api.Repo
+	clonesIn   map[string][]string
+	repoPaths  map[string]string
+	clonePaths map[string]string
 	// split are the paths of the folders that this survey has divided. A follower makes no repository of one while its repositories are away.
 	split map[string]bool
 	// followed are the places of the folders that a follower has pushed in one piece. It goes on so if repositories appear in them.
@@ -47,7 +47,7 @@ type sighting struct {
 
 func newSurvey() *survey {
 	return &survey{
-		folders: map[string]layout{}, folderRepos: map[string][]*api.Repo{}, clonesIn: map[string][]string{},
+		folders: map[string]layout{}, localRepos: map[string][]*api.Repo{}, clonesIn: map[string][]string{},
 		repoPaths: map[string]string{}, clonePaths: map[string]string{},
 		split: map[string]bool{}, followed: map[string]bool{}, sightings: map[string]sighting{}, nested: map[string][]string{},
 	}
@@ -98,8 +98,8 @@ func (s *survey) readList(ctx context.Context, c *client.Client, visit func(api.
 		}
 		place := ParseOrigin(repo.Source).Place
 		s.note(place, &repo)
-		if path := FolderOf(place); path != "" && isOfFolder(&repo) {
-			s.folderRepos[path] = append(s.folderRepos[path], &repo)
+		if path := FolderOf(place); path != "" {
+			s.localRepos[path] = append(s.localRepos[path], &repo)
 		}
 		visit(repo)
 	}
@@ -117,10 +117,11 @@ func (s *survey) askAndDiscover(ctx context.Context, c *client.Client, paths []s
 	if err := s.askByName(ctx, c, paths, found); err != nil {
 		return Found{}, err
 	}
-	if len(s.folders)+len(s.repoPaths) == known {
-		return found, nil
+	if len(s.folders)+len(s.repoPaths) != known {
+		found, err = s.discover(ctx, paths)
 	}
-	return s.discover(ctx, paths)
+	found.Unreached = s.unreached(ctx, &found)
+	return found, err
 }
 
 // askByName notes the repositories of plain folders that the list doesn't show at their places. It may be closed to the token,
@@ -130,7 +131,9 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 	for _, source := range found.Sources {
 		under = append(under, source.Path)
 	}
-	under = slices.DeleteFunc(under, func(path string) bool { return s.listed && s.folderRepos[FolderOf(LocalPlace(path))] == nil })
+	under = slices.DeleteFunc(under, func(path string) bool {
+		return s.listed && !slices.ContainsFunc(s.localRepos[FolderOf(LocalPlace(path))], isOfFolder)
+	})
 	for _, source := range plainFolders(append(under, paths...)) {
 		if s.hasFolder(source.Path) {
 			continue
@@ -150,7 +153,9 @@ func (s *survey) askByName(ctx context.Context, c *client.Client, paths []string
 
 // holdsAnyFromItsPath finds a plain folder's repository that was renamed, or named with --repo, when the machine had another name.
 func (s *survey) holdsAnyFromItsPath(ctx context.Context, c *client.Client, source *Source) bool {
-	return slices.ContainsFunc(s.folderRepos[FolderOf(source.Origin.Place)], func(repo *api.Repo) bool { return source.Holds(ctx, c, repo) })
+	return slices.ContainsFunc(s.localRepos[FolderOf(source.Origin.Place)], func(repo *api.Repo) bool {
+		return isOfFolder(repo) && source.Holds(ctx, c, repo)
+	})
 }
 
 // ownRepo returns the repository that the source has under a name of its path, or nil.
@@ -200,12 +205,8 @@ func (s *survey) remember(sources []*Source) {
 	}
 }
 
-// stopFollowingAllBut is given what a look has found. Nothing vouches for what happens meanwhile to a folder that it didn't reach.
-func (s *survey) stopFollowingAllBut(sources []*Source) {
-	reached := map[string]bool{}
-	for _, source := range sources {
-		reached[source.Origin.Place] = true
-	}
+// stopFollowingAllBut is given the places that a look has found. Nothing vouches for what happens meanwhile to a folder that it didn't reach.
+func (s *survey) stopFollowingAllBut(reached map[string]bool) {
 	maps.DeleteFunc(s.followed, func(place string, _ bool) bool { return !reached[place] })
 }
 
@@ -228,16 +229,21 @@ func (s *survey) wasRepo(path string) bool {
 }
 
 // reposIn returns, in order, the paths under the hidden folders that the server knows as git repositories, and that are still there.
-func (s *survey) reposIn(ctx context.Context, hidden []string) (repos []string) {
+func (s *survey) reposIn(ctx context.Context, hidden []string) []string {
 	if len(hidden) == 0 {
 		return nil
 	}
 	places := slices.AppendSeq(slices.Collect(maps.Values(s.repoPaths)), maps.Values(s.clonePaths))
+	return pathsIn(ctx, hidden, places, s.wasRepo)
+}
+
+// pathsIn returns, in order, the paths of those of the places that lie under dirs, are still there, and count.
+func pathsIn(ctx context.Context, dirs, places []string, counts func(path string) bool) (repos []string) {
 	add := func(path string) bool {
 		repos = append(repos, path)
 		return true
 	}
-	for _, dir := range hidden {
+	for _, dir := range dirs {
 		resolved, prefix, needsSearch := resolve(dir), prefixOf(dir), false
 		for _, place := range places {
 			if _, may := mayLieUnder(place, prefix); !may {
@@ -247,12 +253,12 @@ func (s *survey) reposIn(ctx context.Context, hidden []string) (repos []string) 
 				needsSearch = true
 				continue
 			}
-			if path := dir + strings.TrimPrefix(FolderOf(place), resolved); !isNoFolder(path) && s.wasRepo(path) {
+			if path := dir + strings.TrimPrefix(FolderOf(place), resolved); !isNoFolder(path) && counts(path) {
 				add(path)
 			}
 		}
 		if needsSearch {
-			visitRepos(ctx, []string{dir}, s.wasRepo, add)
+			visitRepos(ctx, []string{dir}, counts, add)
 		}
 	}
 	slices.Sort(repos)

@@ -436,6 +436,24 @@ func TestARepositoryUnderAPartOfAWorkTreeOrAGitignoreStartsPrivate(t *testing.T)
 	}
 }
 
+func TestANestedRepositoryGoesStaleOnlyWithAWarning(t *testing.T) {
+	w := newWorld(t)
+	outer, inner := w.repo("o/r", files{"a": "1"}), w.repo("o/r/lib", files{"b": "1"})
+	w.config.Sources = []string{w.host.Path}
+	w.pass()
+	outer.Commit(files{"a": "2"})
+	inner.Commit(files{"b": "2"})
+	w.syncsTo("o/r/lib", files{"b": "2"})
+
+	outer.Git("update-index", "--force-remove", "lib")
+	outer.Git("submodule", "add", "./lib", "lib")
+	outer.Git("submodule", "absorbgitdirs")
+	w.pass()
+	log, err := os.ReadFile(w.home.Join("log"))
+	require.NoError(t, err)
+	require.Regexp(t, "isn't updated.* repo=o/r/lib", string(log))
+}
+
 func TestANestedRepositoryWhosePathIsGivenStartsPublic(t *testing.T) {
 	w := newWorld(t)
 	w.repo("o/r", files{"a": "1"})

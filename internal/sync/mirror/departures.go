@@ -31,12 +31,15 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		if s.Left || slices.ContainsFunc(m.sources, func(from *source) bool { return from.single && from.dir == filepath.Dir(r.path) }) {
 			continue
 		}
-		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
-		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
 		// Another source may still have it, as an organisation has a URL that was also in a list.
 		if !s.IDReused && slices.ContainsFunc(wanted[strings.ToLower(s.Name)], s.origin().IsSame) {
+			continue
+		}
+		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
+		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
+			if s.Name != "" {
+				m.config.Log.Warn("its folder is now left out, or is no repository, so it isn't updated; give its path, or use 'spur repo delete'", "repo", s.Name, "path", s.Path)
+			}
 			continue
 		}
 		gone = append(gone, r)
