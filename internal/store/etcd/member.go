@@ -177,10 +177,7 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 	if err != nil {
 		return err
 	}
-	clients := v3rpc.Server(server, m.Trust.TLS(), nil,
-		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+	clients := m.newClientServer(server, nil)
 	defer clients.Stop()
 	wire.RegisterWitnessServer(clients, witness)
 	failed := make(chan error, 1)
@@ -202,6 +199,15 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 			return ctx.Err()
 		}
 	}
+}
+
+// newClientServer returns a server whose Stop waits for its calls, since one that read etcd's database once that
+// was closed would crash the process. The interceptor may be nil.
+func (m *member) newClientServer(server *etcdserver.EtcdServer, interceptor grpc.UnaryServerInterceptor) *grpc.Server {
+	return v3rpc.Server(server, m.Trust.TLS(), interceptor, grpc.WaitForHandlers(true),
+		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }
 
 // checkHead ends a member whose copy of the log has gone bad, so that the others refill it at its next start.
