@@ -21,6 +21,9 @@ The process keeps its copy and remembers nothing, so a restart of either side, a
 
 **Tests.** `TestALastCopyHealsFromAProcessThatNoLongerHoldsItsShard`, `TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused` and `TestOnlyWhatIsOfferedAndLackingIsRescuedFromALender`.
 
+The first test's limit of 20 seconds was widened, for fear that the jitter of offers and of refills could add up to that. This was undone, since healing took 1 to 13 seconds in 80 runs on busy cores.
+The system got the slack: the first offer is made at once, and one that fails, as while the replica is still being restored, is soon repeated.
+
 **Cost.** One more call between shard processes, `Offer`. A process with such a folder asks a catalog every 5 seconds whether anything is damaged, and one without asks nothing.
 While something is, each round of offers reads the trees of the damaged repositories once. Content that was handed over is on more disks until it has healed them.
 After a long time of damage, an offer and the refill that follows it can each take 10 minutes to come.

@@ -55,11 +55,17 @@ func (f *feed) keepOffering(ctx context.Context) {
 		return
 	}
 	due := offerSchedule{shards: roaring.New()}
-	for ok := true; ok; ok = wait.Sleep(ctx, jitter(offerEvery)) {
-		if err := f.offerIfDue(ctx, &due); err != nil && ctx.Err() == nil {
+	for failures := 0; ctx.Err() == nil; {
+		pause := offerEvery
+		if err := f.offerIfDue(ctx, &due); err == nil {
+			failures = 0
+		} else if ctx.Err() == nil {
 			upkeepFailures.WithLabelValues("repair").Inc()
 			slog.Warn("can't offer all that was set aside to the replicas of its shards", "error", err)
+			failures++
+			pause = min(time.Duration(failures)*2*retryPause, offerEvery) // Just after a loss, a replica may be about to open.
 		}
+		wait.Sleep(ctx, jitter(pause))
 	}
 }
 
