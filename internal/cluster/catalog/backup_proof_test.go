@@ -371,3 +371,55 @@ func TestABadSliceThatNoShardNeedsStopsNoBackupFromS3(t *testing.T) {
 		require.Contains(t, backup.Names(), object)
 	})
 }
+
+// The older checkpoint is whole, but the next ones share the file, and then the backup has no other copy of its content.
+func TestABackupFailsWhileOneOfAShardsCheckpointsHasABadFile(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		backup, shared := memstore.New(), c.storeFile("segment", "text")
+		newest := c.checkpointShard(c.checkpointShard(""), shared)
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		c.store.Plant(shared.ID(), []byte("spoilt"))
+		backup.Plant(shared.ID(), []byte("spoilt"))
+		_, err = c.verify(backup)
+		require.ErrorContains(t, recovery.ReportDamage(t.Context(), c.store, err), "The cluster has been told")
+
+		newest = c.checkpointShard(newest, shared)
+		time.Sleep(4 * objectAge)
+		_, err = c.backUp(backup)
+		require.ErrorContains(t, err, "the store lacks")
+		requireWhole(t, backup)
+
+		c.checkpointShard(c.checkpointShard(newest))
+		time.Sleep(4 * objectAge)
+		_, err = c.backUp(backup)
+		require.NoError(t, err)
+		require.Empty(t, markersIn(backup), "the note is gone")
+	})
+}
+
+func TestABackupRemembersABadObjectThatItDoesWithout(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		time.Sleep(3 * checkpointEvery)
+		require.NoError(t, c.members[0].stop())
+		backup := memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		// The backup has its own checkpoints of the catalog, and copies the cluster's only to share their files.
+		names := slices.DeleteFunc(backup.Names(), func(name string) bool { return !slices.Contains(c.store.Names(), name) })
+		object := names[0]
+		backup.Plant(object, []byte("spoilt"))
+
+		for _, verify := range []bool{true, false} {
+			_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: failing(c.store, object), To: backup, Work: t.TempDir(), Verify: verify})
+			require.NoError(t, err)
+			require.Len(t, markersIn(backup), 1, "one note")
+		}
+		result, err := c.backUp(backup)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Replaced)
+		require.Empty(t, markersIn(backup), "the note is gone")
+	})
+}

@@ -161,11 +161,11 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	parent, err := c.copyAll(ctx, h)
-	if err != nil {
-		return errors.Join(err, c.spoilt.save(ctx))
+	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
+		return err
 	}
 	if meta.Epoch == earlier.Newest().Last && !c.Verify {
-		return c.spoilt.forget(ctx)
+		return c.trimNotes(ctx, h)
 	}
 	uploaded, err := h.checkpoint(ctx, c.To, parent)
 	if err != nil {
@@ -186,7 +186,14 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := c.prune(ctx, h, earlier, slices.Collect(spare.Parts())); err != nil {
 		return err
 	}
-	return c.spoilt.forget(ctx)
+	return c.trimNotes(ctx, h)
+}
+
+// trimNotes forgets the bad objects that no later state can need. A restore has no later run, and its cluster would take the notes for its own.
+func (c *copier) trimNotes(ctx context.Context, h *history) error {
+	return h.Read(func(v *state.View) error {
+		return c.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Collectable(name) })
+	})
 }
 
 // checkSupersedes refuses a target whose last backup has writes that h lacks. A higher epoch doesn't show that h has them: a recovery's jump.

@@ -401,7 +401,7 @@ func (c *copier) putPart(ctx context.Context, what, name string, data []byte) er
 	return err
 }
 
-// checkpointDamage says that none of a folder's checkpoints is whole.
+// checkpointDamage says that none of a folder's checkpoints is whole, or that a backup's bad file of one can't be replaced.
 type checkpointDamage struct {
 	cause error
 	// files holds the ids of those that the newest lacks.
@@ -421,11 +421,12 @@ func badFiles(err error) []string {
 	return damage.files
 }
 
-// copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough.
+// copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough,
+// unless a backup is left with a bad file: the cluster must hear of that before its next checkpoints share it.
 func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
 	outcomes := map[string]error{}
 	var damage error
-	whole := false
+	whole, leavesBadFile := false, false
 	for _, one := range kept {
 		var failures error
 		for _, file := range one.Files {
@@ -438,11 +439,12 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 				return err
 			}
 			failures = errors.Join(failures, err)
+			leavesBadFile = leavesBadFile || err != nil && c.spoilt.has(file.ID())
 		}
 		whole = whole || failures == nil
 		damage = errors.Join(damage, failures)
 	}
-	if whole {
+	if whole && (c.Restore || !leavesBadFile) {
 		return nil
 	}
 	var files []string

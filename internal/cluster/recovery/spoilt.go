@@ -75,9 +75,15 @@ func (s *spoilt) save(ctx context.Context) (err error) {
 	return err
 }
 
-// forget deletes the notes, once the backup needs nothing that is bad.
-func (s *spoilt) forget(ctx context.Context) error {
-	for _, note := range s.notes {
+// forget replaces the notes by one without the needless names, or by none.
+func (s *spoilt) forget(ctx context.Context, needless func(name string) bool) error {
+	maps.DeleteFunc(s.names, func(name string, _ bool) bool { return needless(name) })
+	outdated := s.notes
+	s.changed = true
+	if err := s.save(ctx); err != nil {
+		return err
+	}
+	for _, note := range outdated {
 		if err := s.target.Delete(ctx, note); err != nil {
 			return err
 		}
