@@ -198,3 +198,21 @@ func TestNewerCopiesThatArePutBackAfterARollbackLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+// A leader that stops alone closes the archive, as at a stop of the whole cluster.
+func TestARecoveryIsRefusedJustAfterTheLeaderOfARunningClusterHasStopped(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		time.Sleep(5 * time.Second)
+		leads, _ := c.roles()
+		require.NoError(t, leads.stop())
+		listing, err := archive.List(t.Context(), c.store)
+		require.NoError(t, err)
+		require.Equal(t, archive.Closed, listing.Newest().Kind)
+
+		plan, err := recovery.Prepare(t.Context(), recovery.Config{Store: c.store, Work: t.TempDir()})
+		if err == nil {
+			plan.Close()
+		}
+		require.ErrorContains(t, err, "a cluster is running on this store")
+	})
+}

@@ -164,7 +164,9 @@ func checkHolds(ctx context.Context, store objstore.Store, cluster string) error
 // checkStopped fails if the archive has grown since it was listed.
 func (r *Recovery) checkStopped(ctx context.Context) error {
 	before := r.listing.Of(r.Cluster.Id).Newest()
-	if !before.Kind.Final() && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
+	// A leader that stops alone closes the archive too, and then another takes over.
+	mayGrow := !before.Kind.Final() || before.Kind == archive.Closed
+	if mayGrow && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
 		return ctx.Err()
 	}
 	now, err := archive.List(ctx, r.store)
