@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -107,6 +108,7 @@ func backupCommand() *cobra.Command {
 	cmd := newCommand("backup", "Copy a cluster's data to a folder or another bucket, while it runs",
 		"The copy is the cluster at one moment, with every write that was answered before the command began.\n"+
 			"Run again with the same --to, it copies only what is new, and removes what is no longer needed.\n"+
+			"While a repository is damaged, the states from before that are kept too.\n"+
 			"`spur recover --from` restores it. It holds all code, so guard it as you do the store.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		slog.SetDefault(b.logs.logger(cmd.ErrOrStderr()))
@@ -148,11 +150,12 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		return recovery.ReportDamage(ctx, config.From, err)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
-		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+		repositories(int(result.Repos)), moment(result.AsOf), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
 	if result.DamagedRepos > 0 {
 		const shown = 10
 		fmt.Fprintf(cmd.OutOrStdout(), "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
 			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
+		tellOfEarlierStates(ctx, cmd.OutOrStdout(), config.To)
 	}
 	if err != nil {
 		return err
@@ -162,6 +165,22 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		slog.Warn("can't note this backup in the store, so the cluster's metrics won't show it", "error", err)
 	}
 	return nil
+}
+
+// tellOfEarlierStates prints those that a backup has kept, if any, and how to restore one.
+func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Store) {
+	states, err := recovery.EarlierStates(ctx, backup)
+	if err != nil {
+		slog.Warn("can't look for earlier states in the backup", "error", err)
+	}
+	if len(states) == 0 {
+		return
+	}
+	fmt.Fprintln(out, "The backup keeps its states from before a loss until the damaged repositories are healed or deleted.\n"+
+		"To restore one into an empty store, add its flag to `spur recover --from`:")
+	for _, state := range states {
+		fmt.Fprintf(out, "  --from-epoch %d    as of %s\n", state.Epoch, moment(state.AsOf))
+	}
 }
 
 // createTarget makes the backup's own folder but not its parent, which may be a disk that isn't mounted.
@@ -192,3 +211,5 @@ func (f *storeFlags) createAlone() error {
 }
 
 func repositories(n int) string { return english.Plural(n, "repository", "repositories") }
+
+func moment(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }

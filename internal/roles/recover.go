@@ -27,6 +27,7 @@ import (
 type recovering struct {
 	clusterStore
 	from       storeFlags
+	fromEpoch  uint64
 	disks      []string
 	acceptLoss bool
 	logs       logFlags
@@ -48,6 +49,7 @@ func recoverCommand() *cobra.Command {
 	flags := cmd.Flags()
 	r.add(flags, "")
 	r.from.addAs(flags, "from", "a backup to copy into the store first, which must be empty")
+	flags.Uint64Var(&r.fromEpoch, "from-epoch", 0, "restore the backup's earlier state of this `epoch`, which spur backup names while a repository is damaged")
 	flags.StringArrayVar(&r.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
 	// It lets a recovery go on that can't prove that no answered write is missing. It is off because a lost revocation gives access back, and
 	// because it ends all tokens. Turn it on once no newer etcd folder or catalog's disk can be found. There is no gain to measure. See
@@ -66,6 +68,9 @@ func recoverCommand() *cobra.Command {
 }
 
 func (r *recovering) run(ctx context.Context) error {
+	if r.fromEpoch != 0 && r.from.location == "" {
+		return errors.New("--from-epoch picks a state of a backup; name that with --from")
+	}
 	lock, err := lockFolder(ctx, r.data)
 	if err != nil {
 		return err
@@ -150,6 +155,11 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	backup, err := r.from.openBeside(r.store)
 	if err != nil {
 		return err
+	}
+	if r.fromEpoch != 0 {
+		backup = recovery.AtEpoch(backup, r.fromEpoch)
+	} else {
+		tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup)
 	}
 	if !r.acceptLoss {
 		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -31,10 +32,10 @@ func (c *cluster) lose(roles ...string) {
 	}
 }
 
-func (c *cluster) restore(backup string) string {
+func (c *cluster) restore(backup string, flags ...string) string {
 	c.lose(harness.Etcd, harness.Catalog, harness.Shard)
 	c.remove(c.store)
-	said := c.succeed("recover", "--data", c.t.TempDir(), "--from", backup, "--accept-loss")
+	said := c.succeed(append([]string{"recover", "--data", c.t.TempDir(), "--from", backup, "--accept-loss"}, flags...)...)
 	c.StartAll()
 	return said
 }
@@ -57,6 +58,39 @@ func TestABadSegmentInABackupCostsOnlyTheRepositoriesThatItHeld(t *testing.T) {
 	for _, repo := range []string{"o/both", "o/first"} {
 		c.pushFull(repo, "1", w[repo])
 	}
+	c.requireAll(w)
+}
+
+func TestABackupAfterALossStillRestoresTheStateBeforeIt(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.succeed("backup", "--to", backup)
+	bad := c.copies(c.firstShardFiles(".seg")...)
+	c.flip(bad...)
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w, "o/both", "o/first")
+	c.awaitRepaired()
+	c.Await("the bad segment to be collected", func(context.Context) error {
+		return none(slices.DeleteFunc(c.objects("part1"), func(path string) bool { return !slices.Contains(bad, path) }))
+	})
+
+	var said string
+	c.Await("a backup", func(context.Context) error {
+		output := harness.Run(t, "", "backup", "--store", c.store, "--to", backup)
+		if output.ExitCode != 0 {
+			return errors.New(output.Stderr)
+		}
+		said = output.Stdout
+		return nil
+	})
+	flag := regexp.MustCompile(`--from-epoch \d+`).FindString(said)
+	require.NotEmpty(t, flag, said)
+	asked := []string{"recover", "--data", t.TempDir(), "--from", backup}
+	require.Contains(t, harness.Run(t, "", asked...).Stdout, flag)
+	require.Contains(t, harness.Run(t, "", append(asked, "--from-epoch", "1")...).Stderr, "no state of epoch 1")
+	require.NotContains(t, c.restore(backup, strings.Fields(flag)...), "DAMAGED")
 	c.requireAll(w)
 }
 

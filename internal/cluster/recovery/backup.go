@@ -226,26 +226,30 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 	return spare
 }
 
-// prune deletes by the collector's rule, so no later state of the cluster needs what it takes.
+// prune deletes by the collector's rule, so no later state of the cluster needs what it takes. It spares the earlier states that are kept.
 func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing, keep []string) error {
 	// If a cluster was recovered into the target meanwhile, it is that cluster's to collect.
 	if _, err := c.claimTarget(ctx, c.cluster); err != nil {
 		return err
 	}
-	for _, mark := range earlier {
+	kept, err := c.marksToKeep(h, earlier)
+	if err != nil {
+		return err
+	}
+	for _, mark := range earlier.Where(func(o archive.Object) bool { return !slices.Contains(kept, o) }) {
 		if err := c.To.Delete(ctx, mark.Name); err != nil {
 			return err
 		}
 	}
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(parallelCopies)
-	err := c.To.List(ctx, func(name string) error {
+	err = c.To.List(ctx, func(name string) error {
 		var dead bool
 		err := h.Read(func(v *state.View) error {
 			dead = v.Collectable(name)
 			return nil
 		})
-		if dead && err == nil && !slices.Contains(keep, name) {
+		if dead && err == nil && !slices.Contains(keep, name) && !mayNeed(kept, name) {
 			c.removed.Add(1)
 			deletes.Go(func() error { return c.To.Delete(ctx, name) })
 		}

@@ -107,6 +107,14 @@ func (v *View) DamagedRepos() (count uint64, names []string) {
 	return count, names
 }
 
+// LastDamaged returns an epoch by which every repository that is damaged now had been marked so. It is 0 if there is none.
+func (v *View) LastDamaged() (epoch uint64) {
+	for repo := range roaring.Values(v.damage.current) {
+		epoch = max(epoch, cmp.Or(v.damageRow(repo).GetMarkedEpoch(), v.meta.LastLoss))
+	}
+	return epoch
+}
+
 // damaged returns the damaged repositories that a search must leave out, counts those that concern it, and names the first.
 // Unless the query names a few repositories, the set is that of every search, so that it need travel only once.
 func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {

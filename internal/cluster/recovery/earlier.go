@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// A backup's earlier state may have the last good copy of a repository that has been damaged since. So its marks
+// and objects stay beside the newest state's, until every repository that is damaged was so before it.
+
+// EarlierState is a state that a backup has kept beside its newest.
+type EarlierState struct {
+	Epoch uint64
+	AsOf  time.Time
+}
+
+// marksToKeep returns those of a target's marks in whose states some repository may be whole that is damaged in h.
+func (c *copier) marksToKeep(h *history, marks archive.Listing) (kept archive.Listing, _ error) {
+	if c.Restore {
+		return nil, nil
+	}
+	err := h.Read(func(v *state.View) error {
+		lastDamaged := v.LastDamaged()
+		kept = marks.Where(func(o archive.Object) bool { return o.Last > 0 && o.Last < lastDamaged })
+		return nil
+	})
+	return kept, err
+}
+
+// mayNeed reports whether the state of one of these marks may need an object. None was begun after a state that has it.
+func mayNeed(marks archive.Listing, object string) bool {
+	_, _, begun, _ := objstore.ParseName(object)
+	return len(marks) > 0 && begun <= marks.Newest().Last
+}
+
+// EarlierStates returns those that a backup has, oldest first. It leaves out any whose marks can't be read.
+func EarlierStates(ctx context.Context, backup objstore.Store) (states []EarlierState, _ error) {
+	listing, err := archive.List(ctx, backup)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last < listing.Newest().Last }) {
+		if slices.ContainsFunc(states, func(s EarlierState) bool { return s.Epoch == o.Last }) {
+			continue
+		}
+		mark, err := archive.Read(ctx, backup, o)
+		if unusable(err) || errors.Is(err, objstore.ErrUnread) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, EarlierState{Epoch: o.Last, AsOf: time.UnixMilli(mark.TimeMs)})
+	}
+	return states, nil
+}
+
+func namesState(o archive.Object) bool {
+	return o.Kind == archive.Backup && o.Writer == backupWriter && o.Last > 0
+}
+
+// AtEpoch returns a backup as it would be with only its state of that epoch.
+func AtEpoch(backup objstore.Store, epoch uint64) objstore.Store { return oneState{backup, epoch} }
+
+type oneState struct {
+	objstore.Store
+	epoch uint64
+}
+
+// ListArchive fails once the state is gone, so a restore never takes objects that were pruned under it for damage.
+func (s oneState) ListArchive(ctx context.Context, each func(name string) error) error {
+	listing, err := archive.List(ctx, s.Store)
+	if err != nil {
+		return err
+	}
+	marks := listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last == s.epoch })
+	if len(marks) == 0 {
+		return fmt.Errorf("the backup has no state of epoch %d; run this without --from-epoch and --accept-loss to see its earlier ones", s.epoch)
+	}
+	for _, mark := range marks {
+		if err := each(mark.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,22 @@
+# The next backup after a loss removed the last good copy
+
+**How it showed.** A segment went bad in the store, and its only replica's disk was lost. The backup had the damaged repository whole. The next scheduled run removed that and exited with 0,
+and a restore then lacked the repository. Found by a tester of operations; 688d9fc has it too.
+
+**Cause.** A run pruned by the newest state alone.
+
+**Fix.** A run keeps every earlier mark from before the last epoch at which a repository that is still damaged was marked so, and every object that was begun by then.
+`spur backup` and `spur recover --from` name those states, and `--from-epoch` restores one, by hiding the other marks. No format changes.
+
+| Other ways | Why not |
+|---|---|
+| Refuse the run, or keep only the old state | One damaged repository would stop the backups of all others, and of revocations |
+| Keep only the last state before each repository's damage | One that is healed and damaged again between two runs is damaged in that state, and whole in an older one |
+| Go by the log's last loss | While one repository stays damaged, each later loss would keep one more state, though it was healed at once |
+| Open each earlier catalog, to see just which repositories and objects it has | It would download a catalog for each state in each run, to save some room |
+| Have the operator delete the later marks | That gives up the newest backup to read an older one |
+
+**Test.** `TestABackupKeepsAnEarlierStateWhileARepositoryThatIsWholeInItIsDamaged`, `TestARestoreOfAnEarlierStateFailsIfThatIsRemovedMeanwhile`, and with real processes `TestABackupAfterALossStillRestoresTheStateBeforeIt`.
+
+**Cost.** While a repository is damaged, a destination takes up to one more backup's room for each run that followed a new loss, and keeps deleted code that long. A state is kept even if the repository is younger than it.
+`--verify` doesn't read what only an earlier state needs, which the store no longer has to replace it with. One more flag.
