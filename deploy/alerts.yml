@@ -87,12 +87,13 @@ groups:
           summary: The newest writes aren't reaching the object store.
           description: A recovery without etcd or a catalog's disk would lose them, and backups lack them. The catalog's log names the cause.
       - alert: SpurBackupStale
-        expr: time() - (max(spur_catalog_last_backup_timestamp_seconds) > 0) > 26 * 3600
+        # It looks back, since a cluster that has adopted an empty store knows of no backup.
+        expr: time() - (max(max_over_time(spur_catalog_last_backup_timestamp_seconds[14d])) > 0) > 26 * 3600
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: No backup has succeeded for over a day.
-          description: Run `spur backup` by hand; it says why it fails. This never fires for a cluster that has had no backup.
+          description: Run `spur backup` by hand; it says why it fails. If it succeeds, check that it names the store that the cluster now has. This never fires for a cluster that has had no backup.
       - alert: SpurStoreShared
         expr: spur_catalog_store_shared > 0
         labels: {severity: page}

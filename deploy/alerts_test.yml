@@ -76,6 +76,16 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: a backup that the cluster has forgotten with its store still fires
+    interval: 1m
+    input_series:
+      - {series: 'spur_catalog_last_backup_timestamp_seconds{instance="leader"}', values: 0x59 3600x60 0x1680}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpurBackupStale", alertstate="firing"})
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: a log floor that stands still fires
     interval: 1m
     input_series:

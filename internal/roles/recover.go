@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/etcd"
@@ -176,6 +177,10 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	// The loss is accepted, so the source may as well be the store of a cluster that crashed.
 	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
+	}
+	// Without a receipt the cluster would count as never backed up, and nothing would show that its backups have stopped.
+	if err := archive.WriteReceipt(ctx, config.Store, result.Cluster, result.AsOf); err != nil {
+		return err
 	}
 	if len(result.Damaged) > 0 {
 		const shown = 10

@@ -182,6 +182,7 @@ func TestDamageToABackupCostsOnlyWhatItHeld(t *testing.T) {
 func TestTheStatusTellsOfAStaleBackup(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, slices.Concat(small, []string{"--checkpoint-every", "1s"})...)
+	backup := filepath.Join(t.TempDir(), "backup")
 	awaitStatus := func(row string) {
 		harness.Eventually(t, "the status to match "+row, func(context.Context) error {
 			status := harness.Run(t, c.AdminToken, "status", "--server", c.URL).Stdout
@@ -191,7 +192,7 @@ func TestTheStatusTellsOfAStaleBackup(t *testing.T) {
 			return nil
 		})
 	}
-	succeed(t, "backup", "--data", c.Dir, "--to", filepath.Join(t.TempDir(), "backup"))
+	succeed(t, "backup", "--data", c.Dir, "--to", backup)
 	awaitStatus(`backup +from `)
 
 	receipt := glob(t, c.Dir, "objects", "_log", "*_receipt.*")[0]
@@ -199,4 +200,9 @@ func TestTheStatusTellsOfAStaleBackup(t *testing.T) {
 	earlier := objstore.NewName(cluster, label, uint64(time.Now().Add(-50*time.Hour).Unix()))
 	require.NoError(t, os.Rename(receipt, filepath.Join(filepath.Dir(receipt), earlier)))
 	awaitStatus(`backup +stale: the newest is from 2 days ago`)
+
+	// A restored cluster counts the backup that it came from, so that can grow stale too.
+	c.Crash()
+	c = restore(t, backup)
+	awaitStatus(`backup +from `)
 }

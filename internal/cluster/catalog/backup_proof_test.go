@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // pushBundle accepts a push of one file to shard 0, and returns the name of its bundle.
@@ -421,5 +422,19 @@ func TestABackupRemembersABadObjectThatItDoesWithout(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, result.Replaced)
 		require.Empty(t, markersIn(backup), "the note is gone")
+	})
+}
+
+func TestABackupOfAStoreThatTheClusterHasLeftFails(t *testing.T) {
+	knownbug.Expect(t, "a backup of a store that the cluster has left succeeds, with old data")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m, old := c.members[0], c.store
+		c.create(nil, 1)
+		require.NoError(t, m.stop())
+		c.store = c.copyOfStore()
+		m.runFor(10 * time.Second)
+		c.set(&wire.SetRepo{Name: "o/later"})
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: old, To: memstore.New(), Work: t.TempDir()})
+		require.Error(t, err)
 	})
 }
