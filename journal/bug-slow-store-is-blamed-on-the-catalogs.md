@@ -12,6 +12,9 @@ The start of a term had the same fault: a dozen requests in 30 seconds. So a clu
 - Only a call that is under way queues its command, so a push whose caller has left is dropped as before. Fences and the object horizon are judged when the command is folded, and the push's pin holds until it is answered.
 - The start of a term has 14 seconds for each of its requests, in one sum.
 
+A tester of this fix found three faults in it. A leader that had lost etcd made one slow check after another, and so held a push for 100 seconds and blamed the store. One whose log stands still no longer says that it is checking.
+A store that failed after 13 seconds was given a whole second attempt, so the refusal took 25. And a push landed 20 seconds after its admin token was withdrawn. The gateway now looks at the token each second, and abandons the push.
+
 | Option | Why not |
 |---|---|
 | Only say that the store is slow, after 14 seconds in all | It was the first fix. Pushes were still refused, and half of the errors still blamed the catalogs, since the gateway's 15 seconds had begun sooner |
@@ -33,6 +36,6 @@ These are from `spur up` with three catalogs, and a proxy that delays each reque
 
 With three endpoints behind such proxies, the same pushes landed in 23 to 47 s and in 55 to 59 s.
 
-**Tests.** `TestAPushLandsThoughEachRequestToTheStoreTakesSeconds` and the others in the catalog's `checks_test.go`, `TestAPushOutwaitsTheLeadersChecksOfASlowStore` and `TestACommandWaitsOnlySoLongForAMarker`.
+**Tests.** `TestAPushLandsThoughEachRequestToTheStoreTakesSeconds` and the others in the catalog's `checks_test.go`, `TestAPushOutwaitsTheLeadersChecksOfASlowStore`, `TestAPushWhoseTokenIsWithdrawn…` and `TestACommandWaitsOnlySoLongForAMarker`.
 
-**Cost.** Each check takes a goroutine and two timers. On a slow store a push still takes up to six times as long as in 688d9fc. A push that other writes keep overtaking tries for 100 seconds, where it had 15.
+**Cost.** Each check takes a goroutine and a few timers. On a slow store a push still takes up to six times as long as in 688d9fc. A push that other writes keep overtaking tries for 100 seconds, where it had 15.

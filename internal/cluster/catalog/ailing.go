@@ -101,7 +101,9 @@ func (r *replica) watchLeader() {
 	for wait.Sleep(r.ctx, probeTime/2) {
 		meta := r.state.Meta()
 		ctx, cancel := context.WithTimeout(r.ctx, probeTime)
-		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
+		// This may outlive its probe: it takes over a second, once, to learn that a store keeps no times.
+		checkCurrent := func() error { return r.checkCurrent(r.ctx, meta) }
+		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.askStore(ctx, "current", checkCurrent) == nil
 		cancel()
 		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
 	}

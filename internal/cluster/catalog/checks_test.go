@@ -73,6 +73,12 @@ func TestAPushThatTheStoreHoldsUpIsToldSoInTime(t *testing.T) {
 			}
 		},
 		"failing": func(c *cluster, bundle string) { c.unreadable.Store(bundle, true) },
+		"failing just before it counts as silent": func(c *cluster, _ string) {
+			c.storeDelay.Store(int64(storeSilence/2 - time.Second)) // The marker has two objects.
+			for _, m := range c.members {
+				m.cutFromStore.Store(true)
+			}
+		},
 		"failing slowly": func(c *cluster, bundle string) {
 			c.storeDelay.Store(int64(4800 * time.Millisecond))
 			c.unreadable.Store(bundle, true)
@@ -144,5 +150,22 @@ func TestAPushWhoseCallerLeavesDuringASlowCheckDoesNotLand(t *testing.T) {
 		kept.mu.Lock()
 		defer kept.mu.Unlock()
 		require.Empty(t, kept.byID)
+	})
+}
+
+func TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.pinObjects()
+		c.storeDelay.Store(int64(2 * time.Second))
+		const lostAt = answerWithin + time.Second
+		time.AfterFunc(lostAt, func() { c.members[0].toLog.set(true) })
+		defer c.members[0].toLog.set(false)
+		ctx, cancel := context.WithTimeout(t.Context(), lostAt+answerWithin+refusalTime)
+		defer cancel()
+		cmd := acceptOf("o/a", c.upload(c.store, "bundle"))
+		_, err := storeproof.New(c.store).Submit(ctx, storeproof.Catalog{Marker: c.marker, Submit: c.Submit}, cmd)
+		require.ErrorContains(t, err, "no catalog answered")
+		require.NoError(t, ctx.Err())
 	})
 }

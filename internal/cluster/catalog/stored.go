@@ -46,9 +46,14 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	if cmd.Store == nil {
 		return nil
 	}
-	return r.findNewObjects(ctx, cmd, func(ctx context.Context, objects []string) error {
+	err := r.findNewObjects(ctx, cmd, func(ctx context.Context, objects []string) error {
 		return r.checks.await(ctx, r.ctx, string(cmd.Id), func(ctx context.Context) error { return r.keepFinding(ctx, objects) })
 	})
+	// A leader that can't write the log would renew its caller's time for ever, with one check after another.
+	if errors.Is(err, errStillChecking) && r.stale() {
+		return errNotLeader
+	}
+	return err
 }
 
 func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command, find func(context.Context, []string) error) error {
@@ -70,15 +75,22 @@ func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command, find fu
 
 // keepFinding gives a store that fails as long as one that is silent. The caller would try for ever, since each slow attempt renews its time.
 func (r *replica) keepFinding(ctx context.Context, objects []string) error {
-	for giveUp := time.Now().Add(storeSilence); ; {
-		err := r.find(ctx, objects)
-		if rpc.IsFinal(err) || !r.leads() || !wait.Sleep(ctx, tick) {
-			return err
-		}
-		if time.Now().After(giveUp) {
+	retrying, cancel := context.WithTimeout(ctx, storeSilence)
+	defer cancel()
+	err := r.find(ctx, objects)
+	for !rpc.IsFinal(err) && r.leads() && ctx.Err() == nil {
+		if retrying.Err() != nil {
 			return api.Errorf(wire.CodeSlowStore, "Try again later.", "%v", err)
 		}
+		if !wait.Sleep(retrying, tick) {
+			continue
+		}
+		// An attempt that was cut short says less than the one before.
+		if again := r.find(retrying, objects); again == nil || retrying.Err() == nil {
+			err = again
+		}
 	}
+	return err
 }
 
 func (r *replica) find(ctx context.Context, objects []string) error {
@@ -117,7 +129,7 @@ func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
 		return err
 	}
 	lookup := r.findAll(ctx, objects)
-	if errors.Is(lookup, errSlowStore) {
+	if lookup != nil && !errors.Is(lookup, objstore.ErrNotFound) {
 		return lookup
 	}
 	// A leader on the wrong store blames no uploader. The command waits for the next leader.

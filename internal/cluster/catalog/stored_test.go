@@ -406,6 +406,19 @@ func TestPushesGoOnWhenOnlyTheLeaderIsCutOffFromTheStore(t *testing.T) {
 	})
 }
 
+func TestALeaderThatIsCutOffFromAStoreThatKeepsNoTimesIsRelieved(t *testing.T) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		c.stampsAreNow.Store(true)
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		time.Sleep(2 * archiveEvery)
+		leads, _ := c.roles()
+		leads.cutFromStore.Store(true)
+		time.Sleep(2 * archiveAilsAfter)
+		require.NoError(t, c.pushInto(c.store, "o/b"))
+	})
+}
+
 func TestCatalogsThatAllAilDoNotPassTheLeadRound(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -26,11 +27,16 @@ const (
 	// acceptTimeout lets a slow store be checked twice, as after a change of leader. A store that is silent, or
 	// catalogs without a leader, are given up much sooner, by the step that waits for them.
 	acceptTimeout = 100 * time.Second
+	// confirmEvery keeps a push that waits within the few seconds in which a withdrawn token ends.
+	confirmEvery = time.Second
 	// maxParsers can parse and hash faster than one goroutine can read.
 	maxParsers = 8
 
 	splitHint = "Send part of the tree as a full push, and the rest as changes to it."
 )
+
+// errWithdrawn is no refusal, since the push may have landed just before.
+var errWithdrawn = api.Errorf(api.CodeUnavailable, "It may have landed. Send it again with a good token.", "the token was withdrawn while the push waited for the catalogs")
 
 // push is one push on its way in.
 type push struct {
@@ -150,14 +156,32 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
-	result, err := caller.Write(ctx, p.in.cfg.Catalog, cmd, func(context.Context) error {
-		if p.sender.Confirm == nil {
-			return nil
-		}
-		return p.sender.Confirm()
-	})
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	defer time.AfterFunc(confirmEvery, func() { p.keepConfirming(ctx, abandon) }).Stop()
+	result, err := caller.Write(ctx, p.in.cfg.Catalog, cmd, p.confirm)
+	if !rpc.IsFinal(err) && errors.Is(context.Cause(ctx), errWithdrawn) {
+		err = errWithdrawn
+	}
 	// A repeat names no shards, and so waits for all of the repository's.
 	return &wire.AwaitPushRequest{Repo: result.GetRepo(), PushNumber: result.GetPushNumber(), Shards: &wire.PushShards{Touched: accept.Shards}}, err
+}
+
+func (p *push) confirm(context.Context) error {
+	if p.sender.Confirm == nil {
+		return nil
+	}
+	return p.sender.Confirm()
+}
+
+// keepConfirming abandons a push whose right ends while the leader checks a slow store.
+func (p *push) keepConfirming(ctx context.Context, abandon context.CancelCauseFunc) {
+	for p.confirm(ctx) == nil {
+		if !wait.Sleep(ctx, confirmEvery) {
+			return
+		}
+	}
+	abandon(errWithdrawn)
 }
 
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.

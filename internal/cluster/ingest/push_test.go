@@ -286,3 +286,20 @@ func TestAPushOutwaitsTheLeadersChecksOfASlowStore(t *testing.T) {
 		require.Len(t, c.accepts, 1)
 	})
 }
+
+func TestAPushWhoseTokenIsWithdrawnDuringTheLeadersChecksDoesNotLand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.acceptTime = 3 * catalogTimeout
+		withdrawn := time.Now().Add(catalogTimeout)
+		sender := Sender{Confirm: func() error {
+			if time.Now().After(withdrawn) {
+				return api.Errorf(api.CodeUnauthenticated, "Get another.", "withdrawn")
+			}
+			return nil
+		}}
+		_, err := c.Push(t.Context(), sender, body(full("c1"), inline("a", "1")), "", false)
+		require.ErrorIs(t, err, errWithdrawn)
+		require.Empty(t, c.accepts)
+	})
+}
