@@ -12,6 +12,10 @@ A follower no longer has to remember a work tree whose `.git` has gone, since it
 
 Sorting the paths alone would have left the likelier case, with one path. Noting the named folder on the server would have been more state to lose.
 
-**Tests.** `TestAFolderHasTheSameFilesHoweverItIsReached`, `TestTheRulesAboveBothEndsOfALinkCount`.
+**Missed at first.** The home folder's `.gitignore` counted too, and a tester found what that cost. With any rule there, `spur up` ran git for each of 100 plain folders in each look, so a commit took 44 to 50 s in place of 1 to 2.
+And one that lets in only dotfiles emptied the folders under it. So that file counts as it did before: if the home folder is named, or is a work tree.
+The bug therefore stays open for that one file, and `TestAFolderGainsNoFileThatAPushOfTheHomeFolderLeftOut` is marked. Closing it needs a follower that keeps git's answers between looks.
 
-**Cost.** A `.gitignore` in a home folder now leaves files out of the plain folders under it. A folder whose path has a link in it is listed twice, though its files are read once.
+**Tests.** `TestAHomeFoldersRulesCountOnlyIfItIsNamed`, `TestAFolderHasTheSameFilesHoweverItIsReached`, `TestTheRulesAboveBothEndsOfALinkCount`.
+
+**Cost.** A `.gitignore` above the named folder now leaves files out, all of them if it says so, and slows a follower as one in that folder does. If a home folder loses its `.git`, its rules end at once. A folder whose path has a link in it is listed twice, though its files are read once.

@@ -80,7 +80,7 @@ func (f *Found) rulesAbove() (files []string) {
 	for _, source := range f.Sources {
 		if plain, isPlain := source.tree.(*folder); isPlain && !asked[plain.named()] {
 			asked[plain.named()] = true
-			files = append(files, rulesAbove(plain.named())...)
+			files = append(files, plain.rulesAbove()...)
 		}
 	}
 	slices.Sort(files)
@@ -139,8 +139,10 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	for _, source := range slices.Concat(found.Sources, found.Repeats) {
 		source.IsFound = !given[source.Origin.Place]
 	}
+	obeysHome := slices.ContainsFunc(roots, func(root *Source) bool { return holdsHome(root.Path) })
 	for _, source := range found.Sources {
-		if !source.IsGit() {
+		if plain, isPlain := source.tree.(*folder); isPlain {
+			plain.obeysHome = obeysHome
 			source.earlierDivision = s.earlierDivision(source.Path)
 		}
 	}

@@ -44,6 +44,8 @@ type folder struct {
 	root string
 	// foundUnder is the folder that the user named, if this one was found under it.
 	foundUnder string
+	// obeysHome says that the user named the home folder too, or one above it, so its rules count.
+	obeysHome bool
 	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
 	apart []string
 	// hiddenRepos are the paths in its hidden folders that the server has as git repositories. They are no part of it even without their .git.
@@ -164,7 +166,7 @@ func (f *folder) listByWay(ctx context.Context, memory *ruleMemory, named string
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
 	var skipped []rule
 	for {
-		rules := &ignorer{top: ruleTop(named), skipped: skipped, memory: memory}
+		rules := &ignorer{top: f.ruleTop(named), skipped: skipped, memory: memory}
 		entries, err := f.listBelow(ctx, rules, named, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
 			return entries, err

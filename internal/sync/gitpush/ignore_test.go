@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func writeFiles(t *testing.T, files map[string]string) string {
@@ -108,6 +109,34 @@ func TestAFolderHasTheSameFilesHoweverItIsReached(t *testing.T) {
 	for _, given := range [][]string{{top, notes}, {notes, top}, {notes}} {
 		require.Equal(t, []string{"a"}, listed(t, given...), "one that is named is wanted: %v", given)
 	}
+}
+
+// homeWith makes a home folder that has these rules, a plain folder and a repository, and returns the first two.
+func homeWith(t *testing.T, rules string) (home, notes string) {
+	home = writeFiles(t, map[string]string{".gitignore": rules, "src/notes/a": "", "src/notes/p.env": "", "src/lib/.git/HEAD": ""})
+	t.Setenv("HOME", home)
+	return home, filepath.Join(home, "src/notes")
+}
+
+func TestAHomeFoldersRulesCountOnlyIfItIsNamed(t *testing.T) {
+	_, notes := homeWith(t, "*\n!*/\n!.bashrc")
+	pushtest.Folder(t, filepath.Dir(notes), pushtest.Files{".gitignore": "*.env"})
+	require.Equal(t, []string{"a"}, listed(t, notes), "those below it count")
+
+	home, notes := homeWith(t, "*.env")
+	require.Equal(t, []string{"a"}, listed(t, home))
+	require.Equal(t, []string{"a"}, listed(t, home, notes))
+	require.Equal(t, []string{"a"}, listed(t, notes, filepath.Dir(home)))
+
+	_, notes = homeWith(t, ".DS_Store")
+	t.Setenv("PATH", "") // Running git for each folder would slow every look of a follower.
+	require.Equal(t, []string{"a", "p.env"}, listed(t, notes))
+}
+
+func TestAFolderGainsNoFileThatAPushOfTheHomeFolderLeftOut(t *testing.T) {
+	knownbug.Expect(t, "a home folder's .gitignore doesn't count for a folder that is pushed by its own path")
+	home, notes := homeWith(t, "*.env")
+	require.Equal(t, listed(t, home), listed(t, notes))
 }
 
 func TestTheRulesAboveBothEndsOfALinkCount(t *testing.T) {
