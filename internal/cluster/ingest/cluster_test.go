@@ -56,6 +56,8 @@ type repoModel struct {
 	id    uint32
 	last  *wire.Commit
 	files map[string]blob.ID
+	// attributes has each path of files.
+	attributes map[string]uint64
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -142,7 +144,7 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 	accept := command.GetAccept()
 	repo := c.repos[accept.Name]
 	if repo == nil {
-		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}}
+		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}, attributes: map[string]uint64{}}
 	}
 	if repo.last.GetNumber() != accept.PushNumber {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Push again.", "overtaken")
@@ -173,36 +175,36 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 		return err
 	}
 	c.ops = len(ops)
-	before, removedWith := maps.Clone(repo.files), map[string]uint64{}
+	before, attributesBefore := maps.Clone(repo.files), maps.Clone(repo.attributes)
 	for _, op := range ops {
 		if path, id := string(op.Path), blob.ID(op.Blob); op.Oversized != (id == blob.Oversized(op.Path)) {
 			return fmt.Errorf("%q has the wrong oversized flag", path)
-		} else if op.Remove && repo.files[path] != id {
+		} else if op.Remove && (repo.files[path] != id || repo.attributes[path] != op.Attributes) {
 			return fmt.Errorf("it removes %q, which isn't there", path)
 		} else if op.Remove {
 			delete(repo.files, path)
-			removedWith[path] = op.Attributes
+			delete(repo.attributes, path)
 		}
 	}
 	for _, op := range ops {
 		path, id := string(op.Path), blob.ID(op.Blob)
 		if !op.Remove {
 			_, taken := repo.files[path]
-			unchanged := before[path] == id && removedWith[path] == op.Attributes
+			unchanged := before[path] == id && attributesBefore[path] == op.Attributes
 			if _, has := content[id]; taken || !has || unchanged {
 				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, unchanged)
 			}
-			repo.files[path] = id
+			repo.files[path], repo.attributes[path] = id, op.Attributes
 		}
 	}
-	stored := map[string]blob.ID{}
+	stored, storedAttributes := map[string]blob.ID{}, map[string]uint64{}
 	for file, err := range tree.NewStore(c.Store, 0).Open(accept.Commit.Tree).Scan(ctx) {
 		if err != nil {
 			return err
 		}
-		stored[string(file.Path)] = file.Blob
+		stored[string(file.Path)], storedAttributes[string(file.Path)] = file.Blob, uint64(file.Attributes)
 	}
-	if !maps.Equal(stored, repo.files) {
+	if !maps.Equal(stored, repo.files) || !maps.Equal(storedAttributes, repo.attributes) {
 		return errors.New("the stored tree isn't what the operations give")
 	}
 	return nil
