@@ -40,6 +40,8 @@ const (
 	headCheck = time.Second
 	// window is fixed for the reason given in package rpc, and holds a few of the largest entries.
 	window = 4 << 20
+	// handshakeTimeout is as in package rpc. A stop waits for a connection that hasn't spoken yet, and a supervisor only for 15 seconds.
+	handshakeTimeout = 8 * time.Second
 )
 
 // Config describes a member.
@@ -204,7 +206,7 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 // newClientServer returns a server whose Stop waits for its calls, since one that read etcd's database once that
 // was closed would crash the process. The interceptor may be nil.
 func (m *member) newClientServer(server *etcdserver.EtcdServer, interceptor grpc.UnaryServerInterceptor) *grpc.Server {
-	return v3rpc.Server(server, m.Trust.TLS(), interceptor, grpc.WaitForHandlers(true),
+	return v3rpc.Server(server, m.Trust.TLS(), interceptor, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))

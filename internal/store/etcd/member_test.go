@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -9,17 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/rpc"
 )
 
-// A call that outlives the client port would read a database that has been closed, and crash the member.
-func TestAMemberEndsItsCallsBeforeItClosesItsDatabase(t *testing.T) {
+// startAlone returns a member whose client port is open, but not yet served.
+func startAlone(t *testing.T) (*member, *etcdserver.EtcdServer, net.Listener) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
-	pool := trust.NewPool()
-	defer pool.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	m := &member{Config: Config{
@@ -29,9 +29,30 @@ func TestAMemberEndsItsCallsBeforeItClosesItsDatabase(t *testing.T) {
 	m.disk = readDisk(m.Dir, m.Log)
 	server, err := m.start(true)
 	require.NoError(t, err)
-	defer stopServer(server)
+	t.Cleanup(func() { stopServer(server) })
 	<-server.ReadyNotify()
+	return m, server, listener
+}
 
+// A stop waits for every handshake, and gRPC would give one two minutes.
+func TestAMemberClosesAConnectionThatNeverSpeaks(t *testing.T) {
+	m, server, listener := startAlone(t)
+	clients := m.newClientServer(server, nil)
+	defer clients.Stop()
+	go func() { _ = clients.Serve(listener) }()
+	silent, err := net.Dial("tcp", m.Listen)
+	require.NoError(t, err)
+	defer silent.Close()
+	require.NoError(t, silent.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadAll(silent)
+	require.NoError(t, err)
+}
+
+// A call that outlives the client port would read a database that has been closed, and crash the member.
+func TestAMemberEndsItsCallsBeforeItClosesItsDatabase(t *testing.T) {
+	m, server, listener := startAlone(t)
+	pool := m.Trust.NewPool()
+	defer pool.Close()
 	begun, ended := make(chan struct{}), make(chan struct{})
 	clients := m.newClientServer(server, func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		defer close(ended)
