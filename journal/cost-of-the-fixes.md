@@ -15,9 +15,12 @@ and a row's cost is its difference from the row before. The fixes within a row w
 | ebced97 | Tokens checked together, new budgets for pushes, pins for slow readers, the marker's stamps, opening repositories, long paths on disk | 6.14, 6.81, 6.33 (3.77, 3.66, 3.72) | 30.1, 32.8, 28.6 (26.5, 25.6, 26.7) | 63.2, 66.1, 65.7 (64.0, 62.6, 62.7) | 139, 151, 140 (138, 139, 140) | 307, 316, 310 (272, 261, 265) |
 | ddb0247 | The mends of those, and a look at the marker before the leader looks for objects | 5.94, 5.82, 6.48 (3.74, 3.68, 3.67) | 29.6, 27.6, 28.3 (27.3, 25.7, 26.2) | 63.6, 63.9, 65.6 (63.5, 65.0, 61.6) | 145, 137, 151 (139, 138, 130) | 301, 296, 318 (272, 257, 263) |
 | df063c3 | Shared checks of the store and of its newest objects, reading a push ahead, shares of large pushes' memory, the holds on given-up bundles (since undone) | 5.84, 5.49, 6.26 (3.95, 3.89, 3.42) | 29.4, 27.9, 29.8 (29.3, 29.4, 25.3) | 83.4, 80.3, 83.8 (66.3, 62.6, 61.7) | 155, 150, 156 (143, 136, 134) | 300, 284, 319 (279, 267, 246) |
+| 30b5e7c | Checks that outlast a call, attributes by `blob`, checks of bounds in walks of runs | 7.41, 5.98, 6.97 (4.45, 3.37, 3.38) | 33.9, 27.7, 32.3 (32.3, 23.2, 24.2) | 87.9, 82.9, 86.6 (67.4, 61.3, 61.1) | 171, 152, 167 (150, 142, 135) | 340, 301, 324 (297, 244, 244) |
 
 No search failed in any run. Sights are nearly all of a search's cost, and we kept them, since they close a leak.
-The last row's 19 ms on a push fit its two waits for a shared check of the store, at 10 ms each, though we didn't time that change alone. Unshared, those checks were 3.5 requests a push, and a backlog's slowest push took up to 16 s.
+The 19 ms that df063c3 adds to a push fit its two waits for a shared check of the store, at 10 ms each, though we didn't time that change alone. Unshared, those checks were 3.5 requests a push, and a backlog's slowest push took up to 16 s.
+
+The last row looked worse than the one before, so we timed 30b5e7c against df063c3 too, and found no difference. A search's p50 was 5.24, 5.70 and 5.55 ms (5.94, 5.40, 5.68), and a push's 79.2, 81.9 and 82.4 ms (81.2, 80.4, 82.3).
 
 We guessed that cache entries which each signed-in search left behind were the cause. Mending that made a small test 2.4 times faster, and changed nothing here. Sights that keep nothing for a caller then took back 1 ms and most of the tail. They are about 0.45 ms a process in a profile, and the rest wasn't traced.
 The prototype had cost a plain search 1 to 8% on a shard that took no pushes.
