@@ -1,21 +1,22 @@
-# A folder gained ignored files when it was pushed by its own path
+# A folder gained ignored files when its own path was given
 
 **Found by** a tester of the clients. 688d9fc did the same.
 
-**How it showed.** `top/.gitignore` kept `*.env` out of `top/notes` in `spur push top`. Then `spur push --public top/notes` added those files and opened them. So did `top/notes top`, but not `top top/notes`.
+**How it showed.** `top/.gitignore` kept `*.env` out of `top/notes` in `spur push top`. Then `spur push --public top/notes top` added those files and opened them, though `top top/notes` didn't. So did `top/notes` alone.
 
-**Cause.** Outside a work tree, rules counted only up to the folder that was named. Of two readings of one folder, the first was kept.
+**Cause.** Outside a work tree, rules count only up to the folder that was named. Of two findings of one folder, the first was kept.
 
-**Fix.** Outside a work tree, every `.gitignore` above counts, and a notice names those above the named folder. Through a link, a file must pass the rules above both ends.
-The paths are taken in a fixed order, inner ones first, so a folder that is named is wanted whether or not the one above is named too.
-A follower no longer has to remember a work tree whose `.git` has gone, since its rules count without it.
+**Fix.** The paths are taken in a fixed order, outer ones first. **The case of one path is still open**, and so is that of a link to it beside `top`.
 
-Sorting the paths alone would have left the likelier case, with one path. Noting the named folder on the server would have been more state to lose.
+**Tried, and undone.** Every `.gitignore` above a plain folder was made to count, up to the root. That closed both cases, and a tester found what it cost:
 
-**Missed at first.** The home folder's `.gitignore` counted too, and a tester found what that cost. With any rule there, `spur up` ran git for each of 100 plain folders in each look, so a commit took 44 to 50 s in place of 1 to 2.
-And one that lets in only dotfiles emptied the folders under it. So that file counts as it did before: if the home folder is named, or is a work tree.
-The bug therefore stays open for that one file, and `TestAFolderGainsNoFileThatAPushOfTheHomeFolderLeftOut` is marked. Closing it needs a follower that keeps git's answers between looks.
+- With any rule in `~/.gitignore`, `spur up` ran git for each of 100 plain folders in each look. A commit took 44 to 50 s to be searchable, in place of 1 to 2.
+- A far file that lets in only dotfiles (`*`, `!*/`, `!.bashrc`) emptied the folders under it.
+- A far `*` is skipped for a named folder, and that made a nearer `site/*` be skipped too, which published ignored files.
+- The follower's memory of the work tree above had been dropped as needless, so a `git init` in between published ignored files at once.
 
-**Tests.** `TestAHomeFoldersRulesCountOnlyIfItIsNamed`, `TestAFolderHasTheSameFilesHoweverItIsReached`, `TestTheRulesAboveBothEndsOfALinkCount`.
+Stopping short of the home folder mended the first three for that folder alone. A fix probably needs the server to note which folder's rules a repository was made with.
 
-**Cost.** A `.gitignore` above the named folder now leaves files out, all of them if it says so, and slows a follower as one in that folder does. If a home folder loses its `.git`, its rules end at once. A folder whose path has a link in it is listed twice, though its files are read once.
+**Tests.** `TestTheOuterFoldersRulesCountInEitherOrder`. `TestAFolderGainsNoFileWhenItIsGivenAlone` is marked.
+
+**Cost.** A folder that `top` ignores whole is empty if both are given, in either order. Push it alone.

@@ -41,9 +41,6 @@ func (f *Found) Notice(ctx context.Context) (notice string) {
 	if len(f.Loose) > 0 {
 		notice = fmt.Sprintf("Left out %s lying beside the repositories, such as %q.\n", english.Plural(len(f.Loose), "file", ""), f.Loose[0])
 	}
-	for _, path := range f.rulesAbove() {
-		notice += fmt.Sprintf("The rules of %q count too. To keep a file that they leave out, add a ! rule to its own folder's .gitignore.\n", path)
-	}
 	if len(f.Unreached) > 0 {
 		notice += "Left out these, so what the server has from them isn't updated. To update one, give its path.\n"
 	}
@@ -74,19 +71,6 @@ func (f *Found) places() map[string]bool {
 	return places
 }
 
-// rulesAbove returns the .gitignore files outside work trees that count for the plain folders, from above those that the user named.
-func (f *Found) rulesAbove() (files []string) {
-	asked := map[string]bool{}
-	for _, source := range f.Sources {
-		if plain, isPlain := source.tree.(*folder); isPlain && !asked[plain.named()] {
-			asked[plain.named()] = true
-			files = append(files, plain.rulesAbove()...)
-		}
-	}
-	slices.Sort(files)
-	return slices.Compact(files)
-}
-
 // Discover opens each path as one source or, if git repositories lie under it, as those and the
 // plain folders beside them, each named by its path from there. Hidden plain folders are passed over.
 func Discover(ctx context.Context, paths []string) (Found, error) {
@@ -106,7 +90,7 @@ func DiscoverFor(ctx context.Context, c *client.Client, paths []string) (Found, 
 }
 
 func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
-	roots, err := openInnerFirst(paths)
+	roots, err := openOuterFirst(paths)
 	if err != nil {
 		return Found{}, err
 	}
@@ -139,18 +123,17 @@ func (s *survey) discover(ctx context.Context, paths []string) (Found, error) {
 	for _, source := range slices.Concat(found.Sources, found.Repeats) {
 		source.IsFound = !given[source.Origin.Place]
 	}
-	obeysHome := slices.ContainsFunc(roots, func(root *Source) bool { return holdsHome(root.Path) })
 	for _, source := range found.Sources {
-		if plain, isPlain := source.tree.(*folder); isPlain {
-			plain.obeysHome = obeysHome
+		if !source.IsGit() {
 			source.earlierDivision = s.earlierDivision(source.Path)
 		}
 	}
 	return found, nil
 }
 
-// openInnerFirst makes the order of the paths count for nothing. What lies under several is read as the nearest has it.
-func openInnerFirst(paths []string) (roots []*Source, err error) {
+// openOuterFirst makes the order of the paths count for nothing. Of two findings of one folder
+// the first is kept, and so it has the rules of the outermost.
+func openOuterFirst(paths []string) (roots []*Source, err error) {
 	for _, path := range paths {
 		root, err := Open(path)
 		if err != nil {
@@ -158,7 +141,7 @@ func openInnerFirst(paths []string) (roots []*Source, err error) {
 		}
 		roots = append(roots, root)
 	}
-	slices.SortFunc(roots, func(a, b *Source) int { return strings.Compare(b.Path, a.Path) })
+	slices.SortFunc(roots, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
 	return roots, nil
 }
 

@@ -44,8 +44,6 @@ type folder struct {
 	root string
 	// foundUnder is the folder that the user named, if this one was found under it.
 	foundUnder string
-	// obeysHome says that the user named the home folder too, or one above it, so its rules count.
-	obeysHome bool
 	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
 	apart []string
 	// hiddenRepos are the paths in its hidden folders that the server has as git repositories. They are no part of it even without their .git.
@@ -134,39 +132,25 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return inBoth(entries, byPresentRules), nil
-}
-
-func inBoth(entries, others []entry) []entry {
 	isLetIn := map[string]bool{}
-	for _, e := range others {
+	for _, e := range byPresentRules {
 		isLetIn[e.path] = true
 	}
-	return slices.DeleteFunc(entries, func(e entry) bool { return !isLetIn[e.path] })
+	return slices.DeleteFunc(entries, func(e entry) bool { return !isLetIn[e.path] }), nil
 }
 
-// named is the folder that the user named: this one, or one above it.
-func (f *folder) named() string { return cmp.Or(f.foundUnder, f.root) }
-
-// listWith obeys the rules above both ends of a link.
 func (f *folder) listWith(ctx context.Context, memory *ruleMemory) ([]entry, error) {
-	ways := waysTo(f.named())
-	entries, err := f.listByWay(ctx, memory, ways[0])
-	if err != nil || len(ways) == 1 {
-		return entries, err
+	named := cmp.Or(f.foundUnder, f.root)
+	below, _ := filepath.Rel(named, f.root) // Both are absolute.
+	// The work tree that holds it may lie at the far end of a link.
+	if resolved, err := filepath.EvalSymlinks(named); err == nil && memory.topOf(resolved) != resolved {
+		named = resolved
 	}
-	byLink, err := f.listByWay(ctx, memory, ways[1])
-	return inBoth(entries, byLink), err
-}
-
-// listByWay is given a path of the named folder.
-func (f *folder) listByWay(ctx context.Context, memory *ruleMemory, named string) ([]entry, error) {
-	below, _ := filepath.Rel(f.named(), f.root) // Both are absolute.
 	root := filepath.Join(named, below)
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
 	var skipped []rule
 	for {
-		rules := &ignorer{top: f.ruleTop(named), skipped: skipped, memory: memory}
+		rules := &ignorer{top: memory.topOf(named), skipped: skipped, memory: memory}
 		entries, err := f.listBelow(ctx, rules, named, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
 			return entries, err

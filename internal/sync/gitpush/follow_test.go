@@ -405,10 +405,10 @@ func TestRulesThatHaveGoneEndAfterAWhile(t *testing.T) {
 	}
 	require.Equal(t, 1, count())
 	require.NoError(t, os.RemoveAll(work.Join(".git")))
-	require.NoError(t, os.Remove(work.Join(".gitignore")))
 	require.NoError(t, os.Remove(work.Join("site/.gitignore")))
 	require.Zero(t, count())
 
+	f.rules.top.missedAt = f.rules.top.missedAt.Add(-deletionTime)
 	for dir, file := range f.rules.files {
 		file.missedAt = file.missedAt.Add(-deletionTime)
 		f.rules.files[dir] = file

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -217,53 +216,12 @@ func (ig *ignorer) close() (err error) {
 	return err
 }
 
-// repoAbove returns the git repository that dir is, or lies in, or else "".
-func repoAbove(dir string) string {
-	for ; dir != fileSystemRoot; dir = filepath.Dir(dir) {
-		if isRepo(dir) {
-			return dir
+// ruleTop returns the highest folder whose rules count for a plain folder: the git work tree that it lies in, or else itself.
+func ruleTop(dir string) string {
+	for above := dir; above != filepath.Dir(above); above = filepath.Dir(above) {
+		if isRepo(above) {
+			return above
 		}
 	}
-	return ""
-}
-
-// homeFolders returns the ways to the user's home folder.
-func homeFolders() []string {
-	home, err := os.UserHomeDir()
-	if err != nil {
-		return nil
-	}
-	return waysTo(filepath.Clean(home))
-}
-
-func holdsHome(dir string) bool {
-	return slices.ContainsFunc(homeFolders(), func(home string) bool { return isUnder(home+string(filepath.Separator), resolve(dir)) })
-}
-
-// ruleTop returns the highest folder whose rules count, given a path of the named one: the git work tree that it lies in, or else
-// the root. Any folder above may have been named in an earlier push, and what that left out must stay out.
-// But a home folder's .gitignore mostly holds git's personal rules, or lets in only dotfiles, so it counts only if it is asked for.
-func (f *folder) ruleTop(named string) string {
-	if top := repoAbove(named); top != "" {
-		return top
-	}
-	homes, top := homeFolders(), named
-	for top != fileSystemRoot && (f.obeysHome || !slices.Contains(homes, filepath.Dir(top))) {
-		top = filepath.Dir(top)
-	}
-	return top
-}
-
-// rulesAbove returns the .gitignore files that count from above the named folder, if it lies in no work tree. Git wouldn't read those, so the user is told.
-func (f *folder) rulesAbove() (files []string) {
-	for _, way := range slices.DeleteFunc(waysTo(f.named()), liesInRepo) {
-		top := f.ruleTop(way)
-		for ; way != top && way != fileSystemRoot; way = filepath.Dir(way) {
-			path := filepath.Join(filepath.Dir(way), ignoreFile)
-			if rules, _, _ := readRules(path); len(rules) > 0 { // The push reports one that can't be read.
-				files = append(files, path)
-			}
-		}
-	}
-	return files
+	return dir
 }

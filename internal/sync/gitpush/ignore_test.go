@@ -93,57 +93,22 @@ func TestRulesAboveCountBesideARepositoryAndThroughALink(t *testing.T) {
 	require.Equal(t, []string{"main"}, listed(t, link))
 }
 
-func TestAFolderHasTheSameFilesHoweverItIsReached(t *testing.T) {
-	top := writeFiles(t, map[string]string{".gitignore": "*.env", "notes/a": "", "notes/p.env": "", "lib/.git/HEAD": ""})
-	notes, link := filepath.Join(top, "notes"), filepath.Join(t.TempDir(), "link")
-	require.NoError(t, os.Symlink(notes, link))
-	for _, given := range [][]string{{top}, {top, notes}, {notes, top}, {notes}, {link}} {
-		require.Equal(t, []string{"a"}, listed(t, given...), given)
-	}
-	found, err := Discover(t.Context(), []string{notes})
-	require.NoError(t, err)
-	require.Contains(t, found.Notice(t.Context()), filepath.Join(top, ignoreFile))
-
-	pushtest.Folder(t, top, pushtest.Files{".gitignore": "*.env\nnotes/"})
-	require.Empty(t, listed(t, top))
-	for _, given := range [][]string{{top, notes}, {notes, top}, {notes}} {
-		require.Equal(t, []string{"a"}, listed(t, given...), "one that is named is wanted: %v", given)
-	}
+// notesBesideARepository returns a folder with rules, and the plain folder in it.
+func notesBesideARepository(t *testing.T) (top, notes string) {
+	top = writeFiles(t, map[string]string{".gitignore": "*.env", "notes/a": "", "notes/p.env": "", "lib/.git/HEAD": ""})
+	return top, filepath.Join(top, "notes")
 }
 
-// homeWith makes a home folder that has these rules, a plain folder and a repository, and returns the first two.
-func homeWith(t *testing.T, rules string) (home, notes string) {
-	home = writeFiles(t, map[string]string{".gitignore": rules, "src/notes/a": "", "src/notes/p.env": "", "src/lib/.git/HEAD": ""})
-	t.Setenv("HOME", home)
-	return home, filepath.Join(home, "src/notes")
+func TestTheOuterFoldersRulesCountInEitherOrder(t *testing.T) {
+	top, notes := notesBesideARepository(t)
+	require.Equal(t, []string{"a"}, listed(t, top, notes))
+	require.Equal(t, []string{"a"}, listed(t, notes, top))
 }
 
-func TestAHomeFoldersRulesCountOnlyIfItIsNamed(t *testing.T) {
-	_, notes := homeWith(t, "*\n!*/\n!.bashrc")
-	pushtest.Folder(t, filepath.Dir(notes), pushtest.Files{".gitignore": "*.env"})
-	require.Equal(t, []string{"a"}, listed(t, notes), "those below it count")
-
-	home, notes := homeWith(t, "*.env")
-	require.Equal(t, []string{"a"}, listed(t, home))
-	require.Equal(t, []string{"a"}, listed(t, home, notes))
-	require.Equal(t, []string{"a"}, listed(t, notes, filepath.Dir(home)))
-
-	_, notes = homeWith(t, ".DS_Store")
-	t.Setenv("PATH", "") // Running git for each folder would slow every look of a follower.
-	require.Equal(t, []string{"a", "p.env"}, listed(t, notes))
-}
-
-func TestAFolderGainsNoFileThatAPushOfTheHomeFolderLeftOut(t *testing.T) {
-	knownbug.Expect(t, "a home folder's .gitignore doesn't count for a folder that is pushed by its own path")
-	home, notes := homeWith(t, "*.env")
-	require.Equal(t, listed(t, home), listed(t, notes))
-}
-
-func TestTheRulesAboveBothEndsOfALinkCount(t *testing.T) {
-	near := writeFiles(t, map[string]string{".git/HEAD": "", ".gitignore": "a"})
-	far := writeFiles(t, map[string]string{".gitignore": "b", "site/a": "", "site/b": "", "site/c": ""})
-	require.NoError(t, os.Symlink(filepath.Join(far, "site"), filepath.Join(near, "link")))
-	require.Equal(t, []string{"c"}, listed(t, filepath.Join(near, "link")))
+func TestAFolderGainsNoFileWhenItIsGivenAlone(t *testing.T) {
+	knownbug.Expect(t, "a folder that is pushed by its own path gains what a plain folder above it had left out")
+	top, notes := notesBesideARepository(t)
+	require.Equal(t, listed(t, top), listed(t, notes))
 }
 
 func TestRulesAreReadAsPeopleSaveThem(t *testing.T) {

@@ -71,8 +71,7 @@ func HoldsAt(path string) Witness { return holds(&folder{root: path}) }
 func holds(plain *folder) Witness {
 	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
 		if isOfFolder(pushed) {
-			// A listing is for one goroutine.
-			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, obeysHome: plain.obeysHome, apart: plain.apart, hiddenRepos: plain.hiddenRepos}
+			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart, hiddenRepos: plain.hiddenRepos} // A listing is for one goroutine.
 			fresh.clones.takeNote(ParseOrigin(pushed.Source).Without)
 			return fresh.resembles(ctx, c, pushed)
 		}

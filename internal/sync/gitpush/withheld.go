@@ -28,4 +28,4 @@ func WhyWithheld(ctx context.Context, path string, isNested bool) string {
 // waysTo returns a path without its links and, if it has any, with them.
 func waysTo(path string) []string { return slices.Compact([]string{resolve(path), path}) }
 
-func liesInRepo(dir string) bool { return repoAbove(dir) != "" }
+func liesInRepo(dir string) bool { return isRepo(ruleTop(dir)) }
