@@ -13,4 +13,9 @@ Going on pushing those was weighed and dropped: ignoring a clone is how a user k
 **Tests.** `TestANestedRepositoryIsStillPushedOnceTheOuterOneHasAddedIt`, `TestWhatTheServerHasAndAPushLeavesOutIsNamedAndCanBeClosed`, `TestAFollowerSaysOnceThatARepositoryIsNowLeftOut`, `TestANestedRepositoryGoesStaleOnlyWithAWarning`, `TestClosingAFolderReachesWhatItLeavesOut`.
 The submodule in `TestRepositoriesAreFoundAtAnyDepth` was such an added clone, and now has its git directory elsewhere, as a real one has.
 
+**Missed at first.** `spur sync` went on warning after the deletion that it advised. It now warns only while the server has the repository.
+
+**Still open.** After `git init` in the pushed folder itself, its clones aren't named or closed: `TestTheClonesOfAFolderThatHasBecomeAWorkTreeAreNamed` is marked. No fix was built. That push looks like any of one work tree,
+so each of those would have to read the server's list, and `--public=false` on one repository would close the submodules that were opened on their own.
+
 **Cost.** A second `git ls-files` for each work tree under a folder. A submodule that has its own `.git` folder is now indexed, private. A token that can only push can't list what is left out.

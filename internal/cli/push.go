@@ -62,7 +62,7 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	}
 	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
 		if result.Withheld != "" {
-			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s. To open it, give its path.\n", source.Path, result.Withheld)
+			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s. If it is private and shouldn't be, give its path.\n", source.Path, result.Withheld)
 		}
 		if err == nil {
 			err = p.print(cmd, result)

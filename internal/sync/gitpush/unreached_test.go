@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestANestedRepositoryIsStillPushedOnceTheOuterOneHasAddedIt(t *testing.T) {
@@ -67,4 +68,15 @@ func TestWhatTheServerHasAndAPushLeavesOutIsNamedAndCanBeClosed(t *testing.T) {
 			require.Empty(t, found.Unreached, "once its path is given")
 		}
 	}
+}
+
+func TestTheClonesOfAFolderThatHasBecomeAWorkTreeAreNamed(t *testing.T) {
+	knownbug.Expect(t, "after git init in a folder of repositories, its push doesn't mention them")
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	pushtest.Init(t, src.Join("one")).Commit(files{"a": "1"})
+	pushUnnamed(t, s, src.Path)
+	pushtest.Init(t, src.Path)
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+	require.NoError(t, err)
+	require.Len(t, found.Unreached, 1)
 }

@@ -70,6 +70,9 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 	for _, t := range p.targets {
 		t.record.absent.Store(!c.found[t.record])
 	}
+	for _, r := range p.unlisted {
+		r.absent.Store(!c.found[r])
+	}
 	return c.mended, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -448,10 +449,15 @@ func TestANestedRepositoryGoesStaleOnlyWithAWarning(t *testing.T) {
 	outer.Git("update-index", "--force-remove", "lib")
 	outer.Git("submodule", "add", "./lib", "lib")
 	outer.Git("submodule", "absorbgitdirs")
-	w.pass()
-	log, err := os.ReadFile(w.home.Join("log"))
-	require.NoError(t, err)
-	require.Regexp(t, "isn't updated.* repo=o/r/lib", string(log))
+	warningsAfterAPass := func() int {
+		w.pass()
+		log, err := os.ReadFile(w.home.Join("log"))
+		require.NoError(t, err)
+		return strings.Count(string(log), "isn't updated")
+	}
+	require.Equal(t, 1, warningsAfterAPass())
+	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/r/lib"))
+	require.Equal(t, 1, warningsAfterAPass(), "deleting it ends them")
 }
 
 func TestANestedRepositoryWhosePathIsGivenStartsPublic(t *testing.T) {

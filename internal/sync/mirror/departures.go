@@ -37,7 +37,7 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		}
 		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
 		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
-			if s.Name != "" {
+			if s.Name != "" && !r.absent.Load() {
 				m.config.Log.Warn("its folder is now left out, or is no repository, so it isn't updated; give its path, or use 'spur repo delete'", "repo", s.Name, "path", s.Path)
 			}
 			continue
