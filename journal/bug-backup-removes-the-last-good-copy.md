@@ -8,6 +8,9 @@ and a restore then lacked the repository. Found by a tester of operations; 688d9
 **Fix.** A run keeps every earlier mark from before the last epoch at which a repository that is still damaged was marked so, and every object that was begun by then.
 `spur backup` and `spur recover --from` name those states, and `--from-epoch` restores one, by hiding the other marks. No format changes.
 
+A second tester broke the first version with two runs that overlap. The slower one chose what to keep among the marks that it had seen when it began, and so removed the objects of a state that the other had stored since.
+A run now goes by the marks that it lists just before it prunes, and prunes nothing if one of them is later than its own.
+
 | Other ways | Why not |
 |---|---|
 | Refuse the run, or keep only the old state | One damaged repository would stop the backups of all others, and of revocations |
@@ -16,7 +19,7 @@ and a restore then lacked the repository. Found by a tester of operations; 688d9
 | Open each earlier catalog, to see just which repositories and objects it has | It would download a catalog for each state in each run, to save some room |
 | Have the operator delete the later marks | That gives up the newest backup to read an older one |
 
-**Test.** `TestABackupKeepsAnEarlierStateWhileARepositoryThatIsWholeInItIsDamaged`, `TestARestoreOfAnEarlierStateFailsIfThatIsRemovedMeanwhile`, and with real processes `TestABackupAfterALossStillRestoresTheStateBeforeIt`.
+**Test.** `TestABackupKeepsAnEarlierStateWhileARepositoryThatIsWholeInItIsDamaged`, `TestARestoreOfAnEarlierStateFailsIfThatIsRemovedMeanwhile`, `TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss`, and with real processes `TestABackupAfterALossStillRestoresTheStateBeforeIt`.
 
 **Cost.** While a repository is damaged, a destination takes up to one more backup's room for each run that followed a new loss, and keeps deleted code that long. A state is kept even if the repository is younger than it.
 `--verify` doesn't read what only an earlier state needs, which the store no longer has to replace it with. One more flag.

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -125,5 +128,53 @@ func TestARestoreOfAnEarlierStateFailsIfThatIsRemovedMeanwhile(t *testing.T) {
 		}}
 		_, err := restore(t, recovery.AtEpoch(slow, earlier.Epoch), memstore.New())
 		require.ErrorContains(t, err, "the backup has no state of epoch")
+	})
+}
+
+// listHookedStore calls a hook before each listing of the archive.
+type listHookedStore struct {
+	objstore.Store
+	before func()
+}
+
+func (s listHookedStore) ListArchive(ctx context.Context, each func(name string) error) error {
+	s.before()
+	return s.Store.ListArchive(ctx, each)
+}
+
+func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) {
+	t.Run("before it has read the cluster's state", func(t *testing.T) {
+		runLosing(t, func(t *testing.T, c *losingCluster) {
+			c.backUpKeeping()
+			listings := 0
+			slow := listHookedStore{c.store, func() {
+				listings++
+				if listings == 2 { // It has listed the destination since the first.
+					c.part = c.checkpointShard(c.part)
+					c.backUpKeeping()
+					c.lose("o/a")
+				}
+			}}
+			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: c.backup, Work: t.TempDir()})
+			require.NoError(t, err)
+			c.backUpKeeping(0)
+		})
+	})
+	t.Run("after it has copied that", func(t *testing.T) {
+		runLosing(t, func(t *testing.T, c *losingCluster) {
+			c.backUpKeeping()
+			var kept recovery.EarlierState
+			_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+				if strings.Contains(kind, "_backup_") && !strings.HasPrefix(kind, objstore.Archive) && kept.Epoch == 0 { // It is about to store its mark.
+					c.lose("o/a")
+					kept = c.backUpKeeping(0)[0]
+				}
+				return nil
+			}})
+			require.NoError(t, err)
+			result, err := restore(t, recovery.AtEpoch(c.backup, kept.Epoch), memstore.New())
+			require.NoError(t, err)
+			require.Empty(t, result.Damaged)
+		})
 	})
 }

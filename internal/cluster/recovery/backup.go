@@ -229,14 +229,20 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 // prune deletes by the collector's rule, so no later state of the cluster needs what it takes. It spares the earlier states that are kept.
 func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing, keep []string) error {
 	// If a cluster was recovered into the target meanwhile, it is that cluster's to collect.
-	if _, err := c.claimTarget(ctx, c.cluster); err != nil {
-		return err
-	}
-	kept, err := c.marksToKeep(h, earlier)
+	marks, err := c.claimTarget(ctx, c.cluster)
 	if err != nil {
 		return err
 	}
-	for _, mark := range earlier.Where(func(o archive.Object) bool { return !slices.Contains(kept, o) }) {
+	// Other runs may have ended since this one began. One with a later state knows of losses that h doesn't.
+	if marks.Newest().Last > h.epoch() {
+		return nil
+	}
+	kept, err := c.marksToKeep(h, marks)
+	if err != nil {
+		return err
+	}
+	superseded := marks.Where(func(o archive.Object) bool { return o.Last < h.epoch() || slices.Contains(earlier, o) })
+	for _, mark := range superseded.Where(func(o archive.Object) bool { return !slices.Contains(kept, o) }) {
 		if err := c.To.Delete(ctx, mark.Name); err != nil {
 			return err
 		}
