@@ -132,7 +132,7 @@ func TestABackupTakesAndGivesOnlyCheckedBytes(t *testing.T) {
 	require.Contains(t, succeed(t, run...), "Copied 0 objects")
 
 	// --verify mends each kind of damage in the backup.
-	for _, kind := range []string{"bundle", "tree", "part1"} {
+	for _, kind := range []string{"bundle", "tree", "part1*"} {
 		for _, path := range glob(t, backup, "??", "*."+kind+".*") {
 			flip(t, path)
 		}
@@ -162,7 +162,7 @@ func TestDamageToABackupCostsOnlyWhatItHeld(t *testing.T) {
 	flip(t, glob(t, backup, "??", hit)[0])
 
 	// Any one object of the catalog has a spare.
-	for _, part := range glob(t, backup, "??", "*.part1.*") {
+	for _, part := range glob(t, backup, "??", "*.part1*.*") {
 		flip(t, part)
 		require.Contains(t, succeed(t, "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss"), "Recovered 2 repositories")
 		flip(t, part)

@@ -438,3 +438,27 @@ func TestABackupOfAStoreThatTheClusterHasLeftFails(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+// Garage keeps equal bytes once, so its bad block is in every object that has them.
+func TestNoOneBlockCostsABackupItsCatalog(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		backup := memstore.New()
+		for repos := range 2 { // The second run uses the first's spare again.
+			c.set(&wire.SetRepo{Name: fmt.Sprint("o/r", repos)})
+			_, err := c.backUp(backup)
+			require.NoError(t, err)
+		}
+		blocks := map[string][]string{}
+		// The marks are small enough for Garage to keep with their names.
+		for _, name := range slices.DeleteFunc(backup.Names(), objstore.InArchive) {
+			data, err := backup.Get(t.Context(), name, 0, -1)
+			require.NoError(t, err)
+			blocks[string(data)] = append(blocks[string(data)], name)
+		}
+		require.NotEmpty(t, blocks)
+		for _, names := range blocks {
+			repos, _ := recoverable(t, failing(backup, names...))
+			require.EqualValues(t, 2, repos)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -171,8 +172,8 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err != nil {
 		return err
 	}
-	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it.
-	spare, err := h.checkpoint(ctx, c.To, c.earlierSpare(ctx, earlier))
+	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it, and no bytes.
+	spare, err := h.checkpoint(ctx, checkpoint.Inverting(c.To), c.earlierSpare(ctx, earlier))
 	if err != nil {
 		return err
 	}
@@ -222,7 +223,7 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 		return nil
 	}
 	spare := mark.Anchor[1]
-	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.targetHasAll(file) })
+	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !checkpoint.IsInverted(file) || !c.targetHasAll(file) })
 	return spare
 }
 

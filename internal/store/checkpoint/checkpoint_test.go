@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"maps"
@@ -245,4 +246,17 @@ func TestStoredFormat(t *testing.T) {
 	require.Equal(t, map[string]uint64{
 		"empty": xxhash.Sum64String(""), "manifest": xxhash.Sum64String("one segment\n"), "segments/1": xxhash.Sum64String("content\n"),
 	}, restore(t, store, &checkpoint))
+}
+
+func TestStoredFormatOfAnInvertedPart(t *testing.T) {
+	store, sum := memstore.New(), sha256.Sum256([]byte("ab"))
+	name, err := Inverting(store).Put(t.Context(), "example", Kind, 40, []byte("ab"))
+	require.NoError(t, err)
+	require.Regexp(t, `^example\.part1i\.40\.`, name)
+	stored, err := store.Get(t.Context(), name, 0, -1)
+	require.NoError(t, err)
+	require.Equal(t, []byte{0x9e, 0x9d}, stored)
+
+	file := &wire.CheckpointFile{Name: "file", Size: 2, Checksum: sum[:], Parts: []string{name}}
+	require.Equal(t, map[string]uint64{"file": xxhash.Sum64String("ab")}, restore(t, store, &wire.Checkpoint{Files: []*wire.CheckpointFile{file}}))
 }

@@ -166,5 +166,8 @@ func readPart(ctx context.Context, store objstore.Store, file *wire.CheckpointFi
 	if err == nil && uint64(len(part)) != min(partSize, file.Size-uint64(i)*partSize) {
 		return nil, fmt.Errorf("%w: %s has the wrong size", ErrDamaged, file.Parts[i])
 	}
+	if IsInverted(file) {
+		part = inverse(part)
+	}
 	return part, err
 }
