@@ -6,7 +6,7 @@
 
 **Cause.** Outside a work tree, rules count only up to the folder that was named. Of two findings of one folder, the first was kept.
 
-**Fix.** The paths are taken in a fixed order, outer ones first. **The case of one path is still open**, and so is that of a link to it beside `top`.
+**Fix.** The paths are taken in a fixed order, outer ones first. **The case of one path is still open**, and so are that of a link to it beside `top`, and the first push of both where `top` holds no repository.
 
 **Tried, and undone.** Every `.gitignore` above a plain folder was made to count, up to the root. That closed both cases, and a tester found what it cost:
 
@@ -19,4 +19,4 @@ Stopping short of the home folder mended the first three for that folder alone. 
 
 **Tests.** `TestTheOuterFoldersRulesCountInEitherOrder`. `TestAFolderGainsNoFileWhenItIsGivenAlone` is marked.
 
-**Cost.** A folder that `top` ignores whole is empty if both are given, in either order. Push it alone.
+**Cost.** A folder that `top` ignores whole is empty if both are given, in either order, with no notice. That is an upgrade step: push it alone.
