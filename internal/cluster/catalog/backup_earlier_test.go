@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -160,7 +161,23 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			c.backUpKeeping(0)
 		})
 	})
-	t.Run("after it has copied that", func(t *testing.T) {
+	t.Run("while it stores the catalog", func(t *testing.T) {
+		runLosing(t, func(t *testing.T, c *losingCluster) {
+			c.backUpKeeping()
+			c.part = c.checkpointShard(c.part)
+			var overtaken atomic.Bool
+			_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+				if kind == checkpoint.Kind && !overtaken.Swap(true) {
+					c.lose("o/a")
+					c.backUpKeeping(0)
+				}
+				return nil
+			}})
+			require.NoError(t, err)
+			c.backUpKeeping(0)
+		})
+	})
+	t.Run("while it stores its mark", func(t *testing.T) {
 		runLosing(t, func(t *testing.T, c *losingCluster) {
 			c.backUpKeeping()
 			var kept recovery.EarlierState

@@ -116,6 +116,10 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 			return c.result(), err
 		}
 		slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
+		earlier, err = config.claimTarget(ctx, id)
+		if err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -181,6 +185,9 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if meta.Format >= 2 { // Format 1 recorded no writers.
 		mark.Leader = meta.Leader
 	}
+	if err := c.checkNotOvertaken(ctx, h); err != nil {
+		return err
+	}
 	if err := archive.WriteTwice(ctx, c.To, archive.Backup, c.writer(), mark); err != nil {
 		return err
 	}
@@ -188,6 +195,15 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	return c.trimNotes(ctx, h)
+}
+
+// checkNotOvertaken has the run move on if another has stored a later state meanwhile, and so may have pruned what h needs.
+func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
+	marks, err := c.claimTarget(ctx, c.cluster)
+	if err == nil && marks.Newest().Last > h.epoch() {
+		return errMoveOn
+	}
+	return err
 }
 
 // trimNotes forgets the bad objects that no later state can need. A restore has no later run, and its cluster would take the notes for its own.
