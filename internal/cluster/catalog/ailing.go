@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // Only the leader archives, checkpoints and finds the objects of pushes. One that can't says so in its
@@ -100,11 +101,17 @@ func (a *ailment) canRelieve(now time.Time) bool {
 func (r *replica) watchLeader() {
 	for wait.Sleep(r.ctx, probeTime/2) {
 		meta := r.state.Meta()
-		ctx, cancel := context.WithTimeout(r.ctx, probeTime)
-		// This may outlive its probe: it takes over a second, once, to learn that a store keeps no times.
-		checkCurrent := func() error { return r.checkCurrent(r.ctx, meta) }
-		good := meta.Ailing && archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.askStore(ctx, "current", checkCurrent) == nil
-		cancel()
+		good := meta.Ailing && r.passesProbe(meta)
 		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
 	}
+}
+
+// passesProbe reports whether the store shows within probeTime that it works and is current.
+func (r *replica) passesProbe(meta *wire.Meta) bool {
+	inTime, cancel := context.WithTimeout(r.ctx, probeTime)
+	defer cancel()
+	// Learning that a store keeps no times takes over a second, once. That fails this probe, but must finish for the next.
+	patient, cancelPatient := context.WithTimeout(r.ctx, 3*probeTime)
+	defer cancelPatient()
+	return archive.Probe(inTime, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(patient, meta) == nil && inTime.Err() == nil
 }

@@ -90,6 +90,8 @@ type member struct {
 	heads, calls               atomic.Int64
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
+	// nextStampHangs leaves its next look at a stamp unanswered.
+	nextStampHangs atomic.Bool
 	// onPut, if set, is told the kind of each object that it stores.
 	onPut atomic.Pointer[func(kind string)]
 	// afterPut, if set, is called once it has stored an object of the archive.
@@ -310,6 +312,10 @@ func (s memberStore) Get(ctx context.Context, name string, offset, length int64)
 }
 
 func (s memberStore) Stamp(ctx context.Context, name string) (int64, error) {
+	if s.m.nextStampHangs.Swap(false) {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
 	if err := s.delay(ctx); err != nil {
 		return 0, err
 	}

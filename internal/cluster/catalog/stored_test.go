@@ -419,6 +419,21 @@ func TestALeaderThatIsCutOffFromAStoreThatKeepsNoTimesIsRelieved(t *testing.T) {
 	})
 }
 
+func TestAProbeThatHangsHoldsUpNoLaterOne(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		time.Sleep(2 * archiveEvery)
+		leads, follows := c.roles()
+		leads.cutFromStore.Store(true)
+		follows.nextStampHangs.Store(true)
+		time.Sleep(3 * archiveAilsAfter)
+		require.False(t, follows.nextStampHangs.Load())
+		successor, _ := c.roles()
+		require.Equal(t, follows.address, successor.address)
+	})
+}
+
 func TestCatalogsThatAllAilDoNotPassTheLeadRound(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()
