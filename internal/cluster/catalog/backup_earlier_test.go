@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // losingCluster can lose pushes, and has one backup.
@@ -143,6 +144,11 @@ func (s listHookedStore) ListArchive(ctx context.Context, each func(name string)
 	return s.Store.ListArchive(ctx, each)
 }
 
+// storesMark is given what a hookedStore's hook is.
+func storesMark(kind string) bool {
+	return strings.Contains(kind, "_backup_") && !strings.HasPrefix(kind, objstore.Archive)
+}
+
 func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) {
 	t.Run("before it has read the cluster's state", func(t *testing.T) {
 		runLosing(t, func(t *testing.T, c *losingCluster) {
@@ -182,7 +188,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			c.backUpKeeping()
 			var kept recovery.EarlierState
 			_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
-				if strings.Contains(kind, "_backup_") && !strings.HasPrefix(kind, objstore.Archive) && kept.Epoch == 0 { // It is about to store its mark.
+				if storesMark(kind) && kept.Epoch == 0 {
 					c.lose("o/a")
 					kept = c.backUpKeeping(0)[0]
 				}
@@ -193,5 +199,29 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			require.NoError(t, err)
 			require.Empty(t, result.Damaged)
 		})
+	})
+}
+
+func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *testing.T) {
+	knownbug.Expect(t, "a backup that stalls at its last write, across a loss and another backup, leaves a state that can't be restored")
+	runLosing(t, func(t *testing.T, c *losingCluster) {
+		c.backUpKeeping()
+		c.part = c.checkpointShard(c.part)
+		var overtaken atomic.Bool
+		_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+			if storesMark(kind) && !overtaken.Swap(true) {
+				c.lose("o/a")
+				c.backUpKeeping(0)
+			}
+			return nil
+		}})
+		require.NoError(t, err)
+		states, err := recovery.EarlierStates(t.Context(), c.backup)
+		require.NoError(t, err)
+		for _, state := range states {
+			result, err := restore(t, recovery.AtEpoch(c.backup, state.Epoch), memstore.New())
+			require.NoError(t, err, "the state of epoch %d", state.Epoch)
+			require.Empty(t, result.Damaged, "the state of epoch %d", state.Epoch)
+		}
 	})
 }
