@@ -6,9 +6,9 @@
 
 **Cause.** A follower takes over after three probes of a second each. On such a store it must first [learn that stamps mean nothing](bug-leader-on-a-copy-of-the-store.md), which takes 1.1 seconds. Each probe cut that short.
 
-**Fix.** That part of a probe may take 3 seconds. The probe then fails, but the next one has the answer.
-At first it ran on with no limit, and later probes joined it. A tester made one request hang, which put the relief off until pushes got 503.
+**Fix.** A probe [may take 3 seconds](bug-no-relief-on-a-slow-store.md).
+At first that part ran on with no limit, and later probes joined it. A tester made one request hang, which put the relief off until pushes got 503.
 
 **Tests.** `TestALeaderThatIsCutOffFromAStoreThatKeepsNoTimesIsRelieved` and `TestAProbeThatHangsHoldsUpNoLaterOne`.
 
-**Cost.** On such a store the first relief takes one more probe. A probe that hangs can take 3 seconds, where it had 1.
+**Cost.** On such a store the first relief takes a second more. A probe that hangs can take 3 seconds, where it had 1.

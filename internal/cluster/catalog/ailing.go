@@ -16,9 +16,12 @@ import (
 const (
 	// archiveAilsAfter is the most that a recovery may lose. A push's wait for the catalog outlasts it and the change of leader.
 	archiveAilsAfter = 5 * time.Second
-	// A follower takes over after fitProbes probes in a row, each within probeTime. A leader whose store has just come back has recovered by then.
-	fitProbes = 3
-	probeTime = time.Second
+	// A follower takes over after fitProbes probes in a row, with a pause before each. A leader whose store has just come back has recovered by then.
+	fitProbes  = 3
+	probePause = 500 * time.Millisecond
+	// probeTime is for about five requests in a row, and once for the second that it takes to learn that a store keeps no times.
+	// A store that is so slow that any leader would ail on it must fail, or the lead would go round.
+	probeTime = 3 * time.Second
 	// ailingRest is for a catalog that has ailed though its probes passed. Catalogs that all do would pass the lead round and round.
 	ailingRest = time.Minute
 )
@@ -99,7 +102,7 @@ func (a *ailment) canRelieve(now time.Time) bool {
 
 // watchLeader probes the store for as long as the leader ails, which may be this replica.
 func (r *replica) watchLeader() {
-	for wait.Sleep(r.ctx, probeTime/2) {
+	for wait.Sleep(r.ctx, probePause) {
 		meta := r.state.Meta()
 		good := meta.Ailing && r.passesProbe(meta)
 		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
@@ -108,10 +111,7 @@ func (r *replica) watchLeader() {
 
 // passesProbe reports whether the store shows within probeTime that it works and is current.
 func (r *replica) passesProbe(meta *wire.Meta) bool {
-	inTime, cancel := context.WithTimeout(r.ctx, probeTime)
+	ctx, cancel := context.WithTimeout(r.ctx, probeTime)
 	defer cancel()
-	// Learning that a store keeps no times takes over a second, once. That fails this probe, but must finish for the next.
-	patient, cancelPatient := context.WithTimeout(r.ctx, 3*probeTime)
-	defer cancelPatient()
-	return archive.Probe(inTime, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(patient, meta) == nil && inTime.Err() == nil
+	return archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -417,6 +418,31 @@ func TestALeaderThatIsCutOffFromAStoreThatKeepsNoTimesIsRelieved(t *testing.T) {
 		time.Sleep(2 * archiveAilsAfter)
 		require.NoError(t, c.pushInto(c.store, "o/b"))
 	})
+}
+
+// requireReliefOnASlowStore cuts the leader off from a store that takes a while over each request.
+func requireReliefOnASlowStore(t *testing.T, request time.Duration) {
+	run(t, 3, func(t *testing.T, c *cluster) {
+		c.report()
+		c.storeDelay.Store(int64(request))
+		require.NoError(t, c.pushInto(c.store, "o/a"))
+		time.Sleep(4 * archiveAilsAfter)
+		leads, _ := c.roles()
+		leads.cutFromStore.Store(true)
+		time.Sleep(8 * archiveAilsAfter)
+		successor, _ := c.roles()
+		require.NotEqual(t, leads.address, successor.address)
+		require.NoError(t, c.pushInto(c.store, "o/b"))
+	})
+}
+
+func TestALeaderThatIsCutOffFromAFarStoreIsRelieved(t *testing.T) {
+	requireReliefOnASlowStore(t, 400*time.Millisecond)
+}
+
+func TestALeaderThatIsCutOffFromAStoreThatTakesSecondsIsRelieved(t *testing.T) {
+	knownbug.Expect(t, "a leader that is cut off from a slow store keeps the lead, and pushes get 503")
+	requireReliefOnASlowStore(t, 2*time.Second)
 }
 
 func TestAProbeThatHangsHoldsUpNoLaterOne(t *testing.T) {
