@@ -10,7 +10,8 @@ and a restore then lacked the repository. Found by a tester of operations; 688d9
 
 A second tester broke the first version with two runs that overlap. The slower one chose what to keep among the marks that it had seen when it began, and so removed the objects of a state that the other had stored since.
 A run now goes by the marks that it lists just before it prunes, and prunes nothing if one of them is later than its own.
-If it finds such a mark just before it stores its own, it goes on to a later state, since its objects may be gone. A store has no lock, so a run that stalls between that look and its write, across both a loss
+If it finds such a mark just before it stores its own, it goes on to a later state, since its objects may be gone. It does that once: a third tester kept a slow run going for 100 seconds with quicker ones,
+so a run that is overtaken again ends, and leaves the other's state (`TestABackupEndsThoughOthersKeepOvertakingIt`). A store has no lock, so a run that stalls between that look and its write, across both a loss
 and another whole run, can still leave a state that is named and can't be restored. The other states are unharmed. `TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore` is expected to fail.
 
 | Other ways | Why not |

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -199,6 +200,25 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			require.NoError(t, err)
 			require.Empty(t, result.Damaged)
 		})
+	})
+}
+
+func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
+	runLosing(t, func(t *testing.T, c *losingCluster) {
+		const most = 30
+		overtakers := 0
+		_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+			if kind == checkpoint.Kind && overtakers < most {
+				overtakers++
+				c.set(&wire.SetRepo{Name: fmt.Sprint("o/later", overtakers)})
+				c.backUpKeeping()
+			}
+			return nil
+		}})
+		require.NoError(t, err)
+		require.Greater(t, overtakers, 1)
+		require.Less(t, overtakers, most)
+		requireWhole(t, c.backup)
 	})
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,9 @@ func TestAPushThatTheStoreHoldsUpIsToldSoInTime(t *testing.T) {
 				err := c.submitFrom(c.store, acceptOf("o/a", bundle))
 				require.True(t, api.HasCode(err, api.CodeUnavailable), err)
 				require.ErrorContains(t, err, "object store")
+				if strings.HasPrefix(name, "silent") {
+					require.ErrorContains(t, err, "the object store is too slow")
+				}
 				require.LessOrEqual(t, time.Since(began), refusalTime)
 				c.storeDelay.Store(0)
 			})

@@ -96,7 +96,7 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err := c.spoilt.load(ctx); err != nil {
 		return nil, err
 	}
-	for {
+	for wasOvertaken := false; ; {
 		s := &source{store: config.From, work: config.Work}
 		proved, err := s.listOnceCurrent(ctx, id)
 		if err != nil {
@@ -109,13 +109,20 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 		c.archive = s.listing
 		err = c.finish(ctx, h, earlier)
 		h.close()
-		if err == nil && !proved {
-			err = ErrUnproved
+		if wasOvertaken && errors.Is(err, errOvertaken) {
+			err = nil // It might never get ahead of the others, and the target has a later state than h.
 		}
-		if !errors.Is(err, errMoveOn) {
+		switch {
+		case errors.Is(err, errOvertaken):
+			wasOvertaken = true
+			slog.Info("another run has stored a later state meanwhile; going on from there")
+		case errors.Is(err, errMoveOn):
+			slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
+		case err == nil && !proved:
+			return c.result(), ErrUnproved
+		default:
 			return c.result(), err
 		}
-		slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
 		earlier, err = config.claimTarget(ctx, id)
 		if err != nil {
 			return nil, err
@@ -197,11 +204,13 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	return c.trimNotes(ctx, h)
 }
 
-// checkNotOvertaken has the run move on if another has stored a later state meanwhile, and so may have pruned what h needs.
+// errOvertaken means that another run has stored a later state meanwhile, and so may have pruned what this one's needs.
+var errOvertaken = errors.New("another run has stored a later state")
+
 func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
 	marks, err := c.claimTarget(ctx, c.cluster)
 	if err == nil && marks.Newest().Last > h.epoch() {
-		return errMoveOn
+		return errOvertaken
 	}
 	return err
 }

@@ -34,7 +34,7 @@ const (
 	probeEvery = time.Second
 )
 
-// errMoveOn means that the source or the target has dropped something, and that the backup should try a later state, which may not need it.
+// errMoveOn means that the source lacks something, and that the backup should try a later state, which may not need it.
 var errMoveOn = errors.New("some objects can't be had")
 
 // copier copies the objects that a state needs, each only once its checksums have held.
