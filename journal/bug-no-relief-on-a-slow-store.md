@@ -8,7 +8,10 @@
 
 **Fix.** A probe has 3 seconds, which is enough for a store in another region. The pause between probes is as it was, so relief on a quick store is no slower.
 
-**Still open.** On a store that takes over about half a second, the same happens. A probe can't simply wait as long as a push does: on a store that takes seconds every leader falls behind with the archive,
+With the tester's script at 0.3 seconds, both leaders that were cut off gave way, and the pushes landed in 13 seconds. At 0.5 one of two did within 30 seconds, and each first push got 503.
+No second tester ran this fix on a store that is slow for everyone.
+
+**Still open.** On a store that takes about half a second or more, the same happens. A probe can't simply wait as long as a push does: on a store that takes seconds every leader falls behind with the archive,
 so followers that passed would hand the lead round, and each new leader refuses pushes while it checks the store. A full fix must tell a leader that gets no answers from one that gets slow ones, which the log's entries don't say.
 
 **Tests.** `TestALeaderThatIsCutOffFromAFarStoreIsRelieved`. `TestALeaderThatIsCutOffFromAStoreThatTakesSecondsIsRelieved` is expected to fail.
