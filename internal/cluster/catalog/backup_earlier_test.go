@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -207,8 +208,13 @@ func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
 	runLosing(t, func(t *testing.T, c *losingCluster) {
 		const most = 30
 		overtakers := 0
+		var overtaking sync.Mutex // Parts are stored side by side, and one overtaker at a time is enough.
 		_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
-			if kind == checkpoint.Kind && overtakers < most {
+			if kind != checkpoint.Kind || !overtaking.TryLock() {
+				return nil
+			}
+			defer overtaking.Unlock()
+			if overtakers < most {
 				overtakers++
 				c.set(&wire.SetRepo{Name: fmt.Sprint("o/later", overtakers)})
 				c.backUpKeeping()
