@@ -138,3 +138,10 @@ What it could hide is private code that makes searches slow by work that isn't c
 `TestStoresUnderPrefixesAreApart` failed once in a whole run, and listed two objects where it had stored one. A `Put` that takes over 250 ms is made again under another name, and the store's contract allows the copy. The test was wrong to rule that out.
 It now names its objects itself, with `PutAs`, which sends them by the same code and makes no copy. Its assertions are unchanged.
 A second reader agreed, and found the same assumption in the tests of listing the archive, which now do the same.
+
+## Two failures under the race detector
+
+`TestABackupEndsThoughOthersKeepOvertakingIt` counted in a hook that a backup calls from several goroutines. It had never run with `-race`. One overtaker now runs at a time, and its assertions are unchanged.
+
+In the same run, a later test crashed inside the race detector, as `select` ran the timer of a `wait.Sleep` of no length. We infer from the trace that two goroutines of one bubble ran such timers at once, and didn't reproduce it.
+A sleep of no length now makes no timer.

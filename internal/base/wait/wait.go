@@ -9,6 +9,10 @@ import (
 
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	// Timers that are due at once can crash the race detector, when several goroutines of one synctest bubble run theirs together.
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return ctx.Err() == nil
