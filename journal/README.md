@@ -1,7 +1,7 @@
 # Journal
 
 Each entry is one design decision: the problem, the options and their numbers, and what went wrong.
-Each file named `bug-…` is one bug: how it showed, its cause, the fix, its test and what the fix cost.
+Bugs have [an index of their own](bugs/README.md).
 
 | Entry | Decides |
 |---|---|

@@ -41,7 +41,7 @@ The first three were reasoned about, and not built.
 - **A budget stops a scan only at a readable file.** The clock may stop it anywhere, so the cursor then keeps one byte of the id.
 - **The rest is estimated from the first 256 candidates by id.** A count goes in order of id too.
 - **A hint samples a large scope by id,** and not in the order of the runs.
-- **Disk reads are charged by a rule,** where [the text that the caller can read](bug-private-size-changes-an-answer.md) outgrows a process's memory.
+- **Disk reads are charged by a rule,** where [the text that the caller can read](bugs/private-size-changes-an-answer.md) outgrows a process's memory.
 
 ## How we know
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A refusal took the files read so far for a fair sample of the rest. But a scan goes in order of rank, and its first files pay costs that later ones don't.
-So [affordable pages were refused](bug-affordable-queries-were-refused.md), and [hopeless ones weren't](bug-broad-queries-were-never-refused.md).
+So [affordable pages were refused](bugs/affordable-queries-were-refused.md), and [hopeless ones weren't](bugs/broad-queries-were-never-refused.md).
 
 ## Options
 
@@ -31,6 +31,6 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 ## What remains
 
 - A page that takes between a third of the limit and all of it is refused if its hits all come after that third.
-- So can a cheaper one be that lacks only a few hits, if the cluster is [too busy](bug-refusals-followed-the-clock.md) to reach them in time.
+- So can a cheaper one be that lacks only a few hits, if the cluster is [too busy](bugs/refusals-followed-the-clock.md) to reach them in time.
 - A sample of shards can miss a page's hits if there are no others.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.

@@ -105,7 +105,7 @@ The 25th file wasn't in the log, so this too is inferred. No limit, load or seed
 After that change `TestASoleReplicaIndexesLate` failed in two of four whole runs, with three shards missing where it wants them late. This time we reproduced it: eight clusters at once on a busy machine, each starved and its status polled. One stayed at 0 of 4 shards.
 
 - **The test was wrong.** It cut every process from the feeder, cut the feeder from all content, and only then moved the starved process there. The move took three tries, since the connection that had been cut was dead by then. After 3 s the leader takes a process for down and publishes pushes without it. The process could never get those, so its shards were rightly called missing. Before the last change it got them from the store after eight tries, which hid this and gave too few late repositories instead.
-- **Spur had a fault too**, which could have done the same later in the minute: [reports went back alone to a silent gateway](bug-reports-return-alone.md).
+- **Spur had a fault too**, which could have done the same later in the minute: [reports went back alone to a silent gateway](bugs/reports-return-alone.md).
 
 `starve` now moves the processes while the feeder still has content, waits until two new pushes are found whole and the cluster is healthy, and then cuts the content off. No assertion, limit or seed changed, and the load has those two pushes more.
 It then passed 20 of 20 runs on a busy machine. A second reader found it as strict as before. A stall of about 2 s in the starved process could still fail it.

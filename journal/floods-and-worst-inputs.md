@@ -16,7 +16,7 @@ The fixes for floods had tests inside their packages, which check that each budg
 
 No flood failed a search. The worst inputs and the slow clients showed these:
 
-- [Queries of many regexes](bug-cached-queries-kept-their-automata.md), [the largest files](bug-the-largest-files-outgrew-a-gateway.md), [large pages](bug-slow-readers-of-pages-outgrew-their-charge.md) and [reads of a team](bug-reads-of-a-large-team-had-no-budget.md) took more than their budgets.
-- [The collector's pace](bug-the-collectors-pace-multiplied-a-burst.md) multiplied a burst.
-- [Pushes that trickled](bug-trickling-pushes-kept-their-memory.md) kept others out.
-- [Stored paths add up](bug-stored-paths-add-up-in-memory.md), which is mended for long paths, and open for the number of files. The cases with the most paths push to one repository, since fifty take many minutes to index.
+- [Queries of many regexes](bugs/cached-queries-kept-their-automata.md), [the largest files](bugs/the-largest-files-outgrew-a-gateway.md), [large pages](bugs/slow-readers-of-pages-outgrew-their-charge.md) and [reads of a team](bugs/reads-of-a-large-team-had-no-budget.md) took more than their budgets.
+- [The collector's pace](bugs/the-collectors-pace-multiplied-a-burst.md) multiplied a burst.
+- [Pushes that trickled](bugs/trickling-pushes-kept-their-memory.md) kept others out.
+- [Stored paths add up](bugs/stored-paths-add-up-in-memory.md), which is mended for long paths, and open for the number of files. The cases with the most paths push to one repository, since fifty take many minutes to index.

@@ -1,6 +1,6 @@
 # The server keeps former names
 
-Two bugs had one cause: a client with no records can't tell a new repository from one that the admin has [deleted](bug-deleted-repository-came-back-public.md) or [renamed](bug-hook-made-a-second-repository.md).
+Two bugs had one cause: a client with no records can't tell a new repository from one that the admin has [deleted](bugs/deleted-repository-came-back-public.md) or [renamed](bugs/hook-made-a-second-repository.md).
 The options were weighed by reasoning, and only the last was built.
 
 | Option | Verdict |

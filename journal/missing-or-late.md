@@ -1,7 +1,7 @@
 # Missing or late
 
-**The problem.** A shard that hadn't answered by the end of a round was called missing. That blamed sound shards for [a slow gateway](bug-a-slow-gateway-blamed-the-shards.md), and told its clients
-that another gateway would do no better. In a long round the same silence was [called overload](bug-a-stalled-replica-gave-429.md).
+**The problem.** A shard that hadn't answered by the end of a round was called missing. That blamed sound shards for [a slow gateway](bugs/a-slow-gateway-blamed-the-shards.md), and told its clients
+that another gateway would do no better. In a long round the same silence was [called overload](bugs/a-stalled-replica-gave-429.md).
 
 **The rule.** A shard is missing if there is evidence against each of its replicas: a failed call, an answer without the shard, or an ignored ping. Otherwise it is late.
 

@@ -20,7 +20,7 @@ its body, its memory, its turn. The MCP server and the web page are routes too. 
 
 These options were weighed by reading, and only the chosen ones were built.
 
-The admin and tokens that can push got [lines of their own](bug-writers-flood-has-no-bound.md) later.
+The admin and tokens that can push got [lines of their own](bugs/writers-flood-has-no-bound.md) later.
 
 ## What `/readyz` says
 

@@ -4,8 +4,8 @@ The review of 688d9fc ended its part on shards with four faults that it had only
 
 | Suspicion | Result | Test |
 |---|---|---|
-| With a full disk, pushes pile up in memory, and each retry adds its events again | It was real, and [is fixed](bug-full-disk-filled-memory.md). | `TestAShardIsFullUntilItsDiskTakesWhatWaits`, `TestStagingThatFailsAgainAndAgainTakesNoMoreMemory` |
-| A salvage drops content that a push on its way has named | It was real, and [is fixed](bug-a-salvage-dropped-content-that-a-push-named.md). | `TestASalvageKeepsContentThatALaterPushMayName` |
+| With a full disk, pushes pile up in memory, and each retry adds its events again | It was real, and [is fixed](bugs/full-disk-filled-memory.md). | `TestAShardIsFullUntilItsDiskTakesWhatWaits`, `TestStagingThatFailsAgainAndAgainTakesNoMoreMemory` |
+| A salvage drops content that a push on its way has named | It was real, and [is fixed](bugs/a-salvage-dropped-content-that-a-push-named.md). | `TestASalvageKeepsContentThatALaterPushMayName` |
 | A crash in a restore or a salvage leaves a folder behind | Real, and fixed: see below. | `TestWhatACrashLeftBesideAShardsFolderIsRemoved` |
 | A scan that the horizon overtakes keeps its hits | Real, and fixed: see below. | `TestAScanThatTheHorizonOvertakesGivesNothing` |
 

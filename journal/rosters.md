@@ -2,7 +2,7 @@
 
 ## The problem
 
-A change of a team must hold whole or not at all, and one entry made it so. [For 200,000 members](bug-large-team-stalls-the-catalog.md) that entry took seconds and gigabytes, in every catalog.
+A change of a team must hold whole or not at all, and one entry made it so. [For 200,000 members](bugs/large-team-stalls-the-catalog.md) that entry took seconds and gigabytes, in every catalog.
 
 ## Options
 

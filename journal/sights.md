@@ -29,9 +29,9 @@ The first three were reasoned about, and not built.
 A sight went by what was stored: the public ranges of each run and segment, and a sorted list of the caller's own positions, docs and blocks, with a sieve of their paths.
 Requests built those, and a process kept them by run, segment and the caller's whole set of lists, in 272 MiB. That had two faults.
 
-- Callers [pushed each other out](bug-sights-were-rebuilt-for-each-colleague.md), and each merge of a small run started every caller again. In a profile of a shard process under pushes, building took 42% of the CPU of searches: half of that for sieves, and a third for finding docs.
+- Callers [pushed each other out](bugs/sights-were-rebuilt-for-each-colleague.md), and each merge of a small run started every caller again. In a profile of a shard process under pushes, building took 42% of the CPU of searches: half of that for sieves, and a third for finding docs.
   We had guessed at allocations, and at entries left in the caches.
-- What is stored includes [what is dead](bug-time-tells-of-withdrawn-code.md).
+- What is stored includes [what is dead](bugs/time-tells-of-withdrawn-code.md).
 
 Both have one cause: what a sight needs was derived by readers, for one caller, from single parts. It is a property of the whole shard, and the same for everyone.
 
@@ -83,6 +83,6 @@ Those figures are calculated. No shard that outgrows its cache was measured.
 | What | Gap |
 |---|---|
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
-| [That a readable file has a copy under another extension](bug-time-tells-a-little-of-private-code.md) | About 0.1 ms, in one shard |
+| [That a readable file has a copy under another extension](bugs/time-tells-a-little-of-private-code.md) | About 0.1 ms, in one shard |
 | A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block, by the code |
 | How much is stored | |

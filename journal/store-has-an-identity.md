@@ -1,7 +1,7 @@
 # A store has an identity
 
 **The problem.** "The store says that it is absent" was enough to give data up for good, and "the store took it" enough to acknowledge a push. Neither asked which store.
-[The bug](bug-process-on-another-store.md) needed only the manual's own steps.
+[The bug](bugs/process-on-another-store.md) needed only the manual's own steps.
 
 **The choice.** The leader stores a marker with a random name, twice, and logs it. A process finds it before it uploads. A push, a checkpoint and a finding of damage carry its id, and the fold refuses another.
 A replica reads the marker again each time that it is about to call something lost. It reads a slice that a feeder calls damaged from its own store, since it can't prove the feeder's.
@@ -20,4 +20,4 @@ After a clean stop no command is taken until the new marker is logged. After a c
 At first the loss of both copies needed the operator too. But the campaign of damage may remove any two objects, and the rest of that store is plainly the cluster's.
 So an archive that runs from the older checkpoint to past the marker counts as well. An emptied store never grows one, since no checkpoint is committed without the marker.
 
-**What a marker can't show.** [A copy that is made within one term](bug-copy-of-the-store-takes-pushes.md) has the marker until the next, so the leader also looks for each object itself. It knows that [its own store is no copy](bug-leader-on-a-copy-of-the-store.md) by the time that the store gives for the marker.
+**What a marker can't show.** [A copy that is made within one term](bugs/copy-of-the-store-takes-pushes.md) has the marker until the next, so the leader also looks for each object itself. It knows that [its own store is no copy](bugs/leader-on-a-copy-of-the-store.md) by the time that the store gives for the marker.

@@ -13,7 +13,7 @@ A closed remote with a public repository is either the admin's choice or a mista
 | A new field, set by `spur repo set` | Needs a change of the log, and misses programs that use the API. The server also can't know whether the remote was closed at that moment |
 | A note in `source`, written by sync with `public: false` | Chosen. Public with the note can only have been set afterwards, by anyone's client, and a restore takes both back together |
 
-The note holds a time, and the record the time of the last closing. A backup that brings back a choice from an earlier closing is thus seen through. If the record is lost as well, [the cluster's epoch](bug-restore-and-lost-records.md) shows the restore.
+The note holds a time, and the record the time of the last closing. A backup that brings back a choice from an earlier closing is thus seen through. If the record is lost as well, [the cluster's epoch](bugs/restore-and-lost-records.md) shows the restore.
 A remote that opens and closes between two passes isn't seen at all.
 
 The remote's answer and the host's word have a note each. With one, Gitea's stale "private", which no event takes back, hid the next real closing.

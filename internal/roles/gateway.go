@@ -58,7 +58,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
 	// It keeps the port taken while the gateway restarts, so that no other program gets the admin's token. It is off because it needs
-	// a socket from a supervisor, and spur up turns it on. There is no gain to measure. See journal/bug-token-goes-to-the-gateways-successor.md.
+	// a socket from a supervisor, and spur up turns it on. There is no gain to measure. See journal/bugs/token-goes-to-the-gateways-successor.md.
 	flags.BoolVar(&f.inherited, "http-inherited", false, "serve the supervisor's socket for --http")
 	flags.Lookup("http-inherited").Hidden = true
 	f.addPublic(cmd)

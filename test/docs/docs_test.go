@@ -6,7 +6,6 @@ import (
 	"os"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -44,8 +43,9 @@ func TestLinksLeadSomewhere(t *testing.T) {
 
 func TestIndexesListEveryPage(t *testing.T) {
 	for index, pages := range map[string][]string{
-		"README.md":         glob(t, "docs/*.md", "docs/*/*.md"),
-		"journal/README.md": slices.DeleteFunc(glob(t, "journal/[a-z]*.md"), isBug),
+		"README.md":              glob(t, "docs/*.md", "docs/*/*.md"),
+		"journal/README.md":      glob(t, "journal/[a-z]*.md"),
+		"journal/bugs/README.md": glob(t, "journal/bugs/[a-z]*.md"),
 	} {
 		listed := map[string]bool{}
 		for _, target := range linksOf(t, index) {
@@ -56,9 +56,6 @@ func TestIndexesListEveryPage(t *testing.T) {
 		}
 	}
 }
-
-// isBug reports whether a page of the journal tells of one bug. Those are found by their names.
-func isBug(page string) bool { return strings.HasPrefix(page, "journal/bug-") }
 
 func TestPrintedPlansAreThePlanners(t *testing.T) {
 	examples := 0
@@ -74,7 +71,7 @@ func TestPrintedPlansAreThePlanners(t *testing.T) {
 }
 
 func allPages(t *testing.T) []string {
-	return glob(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md")
+	return glob(t, "*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md")
 }
 
 func glob(t *testing.T, patterns ...string) (files []string) {

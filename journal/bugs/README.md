@@ -1,0 +1,352 @@
+# Bugs
+
+Each page tells of one bug: how it showed, its cause, the fix, its test and what the fix cost.
+A page describes the code of its time. [The decisions](../README.md) say which designs are current.
+
+## Since d26cf91
+
+
+## Up to d26cf91
+
+- [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
+- [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)
+- [-o printed what was no match](only-matching-prints-no-match.md)
+- [-w missed words, and found parts of words](whole-words.md)
+- [A .gitignore with odd bytes was misread](gitignore-misread.md)
+- [A `linguist-language` that wasn't UTF-8 failed the whole push](language-that-is-not-utf8-fails-a-push.md)
+- [A backup of a store that the cluster has left succeeds, with old data](backup-of-a-store-that-was-left.md)
+- [A backup of several machines took ten minutes to serve on a spare one](drill-waits-ten-minutes.md)
+- [A backup that the collector overtook took quadratic time](overtaken-backup-is-quadratic.md)
+- [A bad long path ended the shard process](a-bad-long-path-ended-the-process.md)
+- [A blip published a half-staged push](a-blip-published-a-half-staged-push.md)
+- [A branch's empty file made another branch be indexed](broken-branch-passed-over.md)
+- [A bundle that the archived state needed was deleted](bundle-deleted-before-archive.md)
+- [A bundle that the store fails to give keeps its shards missing](a-failing-bundle-keeps-shards-missing.md)
+- [A burst of pushes still failed a few searches, now and then](push-burst-still-fails-a-few-searches.md)
+- [A burst of pushes took a gateway's cores](a-burst-of-pushes-took-the-cores.md)
+- [A catalog on a slow link never got a page of large entries](slow-link-starves-a-catalog.md)
+- [A catalog that couldn't reach the store won elections](catalog-without-the-store-wins-an-election.md)
+- [A catalog that was being added stopped all writes on gateways with the old list](unlisted-catalog-leads.md)
+- [A change of attributes needed searchable content](attributes-needed-searchable-content.md)
+- [A clean stop was now and then not recorded](a-clean-stop-was-not-recorded.md)
+- [A client that kept trying a dead token got valid ones refused](dead-token-holds-up-new-ones.md)
+- [A clock that stays wrong for hours deletes live tokens](clock-wrong-for-hours.md)
+- [A clone in a hidden folder was indexed as part of the plain folder above](hidden-clone-joins-a-plain-folder.md)
+- [A clone that a push had left out was published once it lost its `.git`](deleted-clone-is-published.md)
+- [A clone that took a followed folder's path got its repository](clone-takes-a-followed-folders-repository.md)
+- [A clone with a long path was published once it lost its `.git`](long-path-hides-a-former-clone.md)
+- [A cluster took its own backup for its store](backup-passes-for-the-store.md)
+- [A commit that was undone stayed indexed](undone-commit-stays-indexed.md)
+- [A count at a snapshot gave one owner's files to another](count-by-owner-takes-a-new-name.md)
+- [A count gave a paused shard up after a quarter of its timeout](a-count-gave-up-early.md)
+- [A count of lines stood above another query's results](count-above-another-query.md)
+- [A count that lacked shards was called exact](exact-count-without-shards.md)
+- [A cursor ends early when data is lost](cursor-ends-early-after-a-loss.md)
+- [A cursor repeated files after a repository was damaged](a-cursor-repeated-files-after-damage.md)
+- [A cursor repeated files after a salvage](a-cursor-repeated-files-after-a-salvage.md)
+- [A cursor went on in another history](cursors-outlive-a-rollback.md)
+- [A cut download looked whole](a-cut-download-looked-whole.md)
+- [A damaged packed-refs gave another branch](damaged-packed-refs.md)
+- [A damaged repository was called up to date](damaged-repository-called-up-to-date.md)
+- [A damaged repository was pushed as a plain folder](damaged-repository-pushed-as-a-folder.md)
+- [A deleted repository came back public](deleted-repository-came-back-public.md)
+- [A divided folder was pushed whole again](divided-folder-is-pushed-whole-again.md)
+- [A drained machine took shards again](a-drained-machine-took-shards-again.md)
+- [A fetched access table was not noted](a-fetched-table-was-not-noted.md)
+- [A few files that weren't UTF-8 took a shard process past 3.5 GB](files-not-utf8-exhaust-a-shard.md)
+- [A file with its old size and time was never indexed](same-size-and-time.md)
+- [A filter found more files than its number](filter-finds-more-than-it-says.md)
+- [A flood of brief calls from the admin or a pusher had no bound](writers-flood-has-no-bound.md)
+- [A folder gained ignored files when its own path was given](a-folders-files-depend-on-how-it-is-reached.md)
+- [A folder was divided in another way than the server had it](folder-divided-in-another-way.md)
+- [A folder's list outgrew its memory](a-folders-list-outgrew-its-memory.md)
+- [A followed link that was pointed away and back ended a division](link-pointed-back-ends-a-division.md)
+- [A follower led an old copy of the log](follower-leads-an-old-log.md)
+- [A fork never healed after an outage of bundles](a-fork-never-healed-after-an-outage-of-bundles.md)
+- [A fork took the readers of a repository without a source](fork-adopts-readers.md)
+- [A fresh copy of the store took pushes](copy-of-the-store-takes-pushes.md)
+- [A full disk filled the memory](full-disk-filled-memory.md)
+- [A full etcd spoilt the status, and ended exports](full-etcd-spoils-the-status-and-exports.md)
+- [A full etcd stayed full](full-etcd-stays-full.md)
+- [A gateway that alone was cut off from the leader couldn't write](a-gateway-cut-off-from-the-leader-could-not-write.md)
+- [A gateway that had just woken lacked all shards](a-woken-gateway-lacked-all-shards.md)
+- [A gateway that stopped answered `searchable: false` early](a-stopping-gateway-ended-a-wait-early.md)
+- [A git host that hung stopped every other source](hung-host-stops-all-sources.md)
+- [A git repository took a plain folder's readers](git-repository-took-a-plain-folders-readers.md)
+- [A glob that begins with **/ matched inside a name](glob-matches-inside-a-name.md)
+- [A good object with no length was called damaged](chunked-answer-called-damage.md)
+- [A healthy twin was never asked](a-healthy-twin-was-never-asked.md)
+- [A hidden work tree that lost its `.git` joined the plain folder above](hidden-work-tree-loses-its-git-folder.md)
+- [A hook with `spur.repo` took over another source's repository](hook-takes-over-another-repository.md)
+- [A large pending push was filed under its repository's old owner](pending-push-keeps-its-old-owner.md)
+- [A large removal from a team waited 10 seconds, and said `pending`](large-removal-waits.md)
+- [A large slice was never read from a slow store](large-slice-was-never-read.md)
+- [A last copy healed nothing once its process no longer held the shard](a-last-copy-on-a-former-holder-healed-nothing.md)
+- [A late object of the old log stopped backups and deletes](late-object-of-the-old-log.md)
+- [A leader on a copy of the store took pushes](leader-on-a-copy-of-the-store.md)
+- [A leader that couldn't checkpoint kept the lead](leader-that-cannot-checkpoint-stays.md)
+- [A leader that had been frozen answered from its lease](thawed-leader-answers-from-its-lease.md)
+- [A leader that was cut off from a slow store kept the lead](no-relief-on-a-slow-store.md)
+- [A leader that was cut off from a store without times kept the lead](no-relief-on-a-store-without-times.md)
+- [A leader that was cut off kept the lead](a-cut-off-leader-kept-the-lead.md)
+- [A link beside a new repository doubled it](link-doubles-a-repository.md)
+- [A list of repositories carried every reader](list-carries-readers.md)
+- [A list's line undid what an organisation's listing said](list-line-undid-the-listing.md)
+- [A listing gave up among a versioned bucket's empty pages](listing-gives-up-among-empty-pages.md)
+- [A long class name took quadratic time](a-long-class-name-took-quadratic-time.md)
+- [A lost cache kept what had left the list](lost-cache-keeps-what-left.md)
+- [A lost run of locations damaged its whole shard](a-lost-run-damaged-its-whole-shard.md)
+- [A made-up export cursor skipped the limits](a-made-up-export-cursor-skipped-the-limits.md)
+- [A merge held the longest line of every input](merges-held-long-lines.md)
+- [A monorepo's stars make shards missing](a-monorepos-stars-made-shards-missing.md)
+- [A moved replica could drop a last copy](a-moved-replica-dropped-a-last-copy.md)
+- [A name that a failed write had left passed for a copy in a backup](failed-write-passes-for-a-copy.md)
+- [A nested repository that was also reached in another way stayed private, or was indexed twice](nested-repository-reached-twice.md)
+- [A nested repository went stale once the outer one had added it](nested-repository-goes-stale-once-added.md)
+- [A new command beside an older `spur up` said "missing address"](new-command-beside-an-old-up.md)
+- [A new gateway lacked all shards](a-new-gateway-lacked-all-shards.md)
+- [A new query at an old snapshot used the old names](snapshot-mixes-names.md)
+- [A new repository at an old URL got the old one's readers](new-repository-gets-old-readers.md)
+- [A page outlived its snapshot](a-page-outlived-its-snapshot.md)
+- [A pass that couldn't compare published a private repository](failed-comparison-published.md)
+- [A pattern that spans lines lost the definition](a-pattern-that-spans-lines-lost-the-definition.md)
+- [A paused gateway hung a search past its timeout](paused-gateway-hangs-a-search.md)
+- [A paused gateway hung the client for ever](paused-gateway-hung-the-client.md)
+- [A plain folder froze once a repository appeared in it](plain-folder-freezes.md)
+- [A plain folder with a `.gitignore` couldn't be pushed under `GIT_LITERAL_PATHSPECS`](pathspec-variables-fail-a-push.md)
+- [A private repository decided which owner a count listed](private-repository-breaks-a-tie.md)
+- [A private repository turned public by moving](private-repository-moves-and-turns-public.md)
+- [A process on another store lost pushes, and gave up whole data](process-on-another-store.md)
+- [A proxy's own 200 passed for Spur's](proxys-own-answer.md)
+- [A push just after a clone stopped `spur up` from following the folder](push-stops-a-follower.md)
+- [A push of 100 kB that named stored files took 2 GB](push-of-ids-takes-gigabytes.md)
+- [A push was called searchable while no shard had it](searchable-before-any-shard-has-it.md)
+- [A push's long paths were in no budget](long-paths-of-a-push-were-uncharged.md)
+- [A quoted bracket hid wide classes](quoted-bracket-hid-wide-classes.md)
+- [A recovered cluster was replaced by a new, empty one](new-cluster-after-a-recovery.md)
+- [A recovery with no loss showed a replaced commit again](recovery-shows-a-replaced-commit.md)
+- [A refill made shards missing](a-refill-made-shards-missing.md)
+- [A refill was reported as lag](a-refill-was-reported-as-lag.md)
+- [A remote closed, and its repository stayed public](closed-remote-stays-public.md)
+- [A rename gave one repository's readers to another's code](rename-to-a-lines-name.md)
+- [A rename that landed unanswered split a repository](unanswered-rename-splits-a-repository.md)
+- [A renamed plain folder was refused, though it had all of its repository's paths](renamed-folder-is-not-followed.md)
+- [A renamed repository was left behind](renamed-repository-left-behind.md)
+- [A replica moved before the next had tried a pending push, and took its last copy](a-replica-moved-before-the-next-had-tried-a-push.md)
+- [A replica that came back whole healed nothing](a-returning-replica-healed-nothing.md)
+- [A replica was dropped though it alone had a pending push](dropped-replica-had-a-pending-push.md)
+- [A repository inside another, or under a hidden folder, was left out unsaid](nested-repositories-are-left-out.md)
+- [A repository that was named with --repo was doubled](named-repository-is-doubled.md)
+- [A repository was deleted while another source still had it](withdrawn-while-another-source-has-it.md)
+- [A restore overwrote an older backup](restore-overwrites-a-backup.md)
+- [A restore reopened a repository whose remote had closed](restore-reopens-a-closed-remote.md)
+- [A restore that overlapped a backup lost repositories](restore-races-a-backup.md)
+- [A restore without the records brought back a choice that had ended](restore-and-lost-records.md)
+- [A restored cluster overwrote a later backup](backup-overwrites-a-later-one.md)
+- [A retry undid a revocation](retry-undoes-a-revocation.md)
+- [A returning machine removed the last good copy of a shard](a-returning-machine-removed-the-last-copy.md)
+- [A reused folder went to the repository that `--repo` once made of it](reused-folder-joins-a-named-repository.md)
+- [A revocation answered 200 and ended nothing](revocation-ends-nothing.md)
+- [A revoked token failed the pushes of valid ones](revoked-token-fails-valid-pushes.md)
+- [A revoked token read private code while the leader applied the revocation](revoked-token-reads-while-the-leader-applies.md)
+- [A rollback of all but the shards' disks could undo a revocation](rollback-stays-hidden.md)
+- [A rollback of under 30 s passed for a restart](short-rollback-goes-unnoticed.md)
+- [A salvage dropped content that a push named](a-salvage-dropped-content-that-a-push-named.md)
+- [A search for a blob never ended](a-search-for-a-blob-never-ended.md)
+- [A search's time spelt out private code](time-spells-out-private-code.md)
+- [A search's time tells of code that was once readable](time-tells-of-withdrawn-code.md)
+- [A search's time told of a repository while it was withheld](time-tells-of-a-withheld-repository.md)
+- [A second recovery left a catalog that never started](second-recovery-never-starts.md)
+- [A second window kept its results after the token had ended](other-window-keeps-results.md)
+- [A second zstd frame had no budget](a-second-zstd-frame-had-no-budget.md)
+- [A short outage stopped `spur up` from following for minutes](short-outage-stops-the-follower.md)
+- [A short trial alone admitted an export near the limit](a-short-trial-admitted-an-export.md)
+- [A silent connection held up an etcd member's stop](a-silent-connection-held-up-etcds-stop.md)
+- [A slash alone did not qualify a name](slash-did-not-qualify-a-name.md)
+- [A slow checkpoint condemned a good database](torn-copy-condemns-database.md)
+- [A slow gateway blamed the shards](a-slow-gateway-blamed-the-shards.md)
+- [A slow reader cut its own page short](a-slow-reader-cut-its-page-short.md)
+- [A slow store got pushes refused, and the catalogs were blamed](slow-store-is-blamed-on-the-catalogs.md)
+- [A slow sync put an older commit over a newer](slow-sync-puts-an-older-commit-back.md)
+- [A small page outlasted its timeout](a-small-page-outlasted-its-timeout.md)
+- [A small push waited for large ones' uploads](a-small-push-waited-for-large-uploads.md)
+- [A snapshot of the store's disk passed for the store](snapshot-passes-for-the-store.md)
+- [A snapshot that was swapped in during a stop ended closed](a-snapshot-ended-closed.md)
+- [A sparse clone, or a `.git` that was moved in, took a plain folder's readers](sparse-clone-takes-a-plain-folders-readers.md)
+- [A stalled replica got a search 429 from an idle cluster](a-stalled-replica-gave-429.md)
+- [A status panicked on a gateway that had no map](status-panics-on-a-new-gateway.md)
+- [A stopped start forgot to drain the dropped processes](stopped-start-forgets-fewer-nodes.md)
+- [A store that refused a connection was blamed on the server](a-refused-store-was-blamed-on-the-server.md)
+- [A store that was swapped took pushes for 10 seconds](swapped-store-takes-pushes.md)
+- [A suggestion lost its scope](suggestion-loses-scope.md)
+- [A sync that couldn't start left closed remotes public](failed-start-leaves-closed-remotes-public.md)
+- [A sync that was stopped forgot what it had pushed](stopped-sync-forgets-its-push.md)
+- [A team's answer didn't say that its new member was held back](team-answer-hides-a-wait.md)
+- [A team's answer had no `pending`, and its new member was still held back](a-join-is-answered-while-its-member-waits.md)
+- [A token that can only push confirmed guesses at a private file](push-token-confirms-guesses.md)
+- [A URL with a user's name and no password failed](user-without-a-password.md)
+- [A used link signed in again after a recovery with a loss](used-link-works-after-a-recovery.md)
+- [A used link told a signed-in user that they were not](used-link-says-not-signed-in.md)
+- [A version could name other settings after a rollback](version-outlives-a-rollback.md)
+- [A write to one team was redirected to another](team-write-redirected.md)
+- [A wrong token got 429, and not 401](a-wrong-token-got-429.md)
+- [A zstd frame with the longest header was refused](the-longest-zstd-header-was-refused.md)
+- [After `git init`, any repository got a plain folder's readers](git-init-handed-readers-on.md)
+- [After a large push, one lost machine left shards missing](slower-twin-leaves-no-spare.md)
+- [After a machine's name changed, a renamed repository was doubled](new-machine-name-doubled-a-repository.md)
+- [After a rename, a hook made a second repository](hook-made-a-second-repository.md)
+- [After a short fault during an import, shards stayed missing until it ended](import-keeps-shards-missing.md)
+- [After a sign-out, Back showed the last user's query](back-shows-the-last-users-query.md)
+- [After a stop for a rollback, the newer copies were refused too](newer-copies-are-given-up.md)
+- [After an upgrade, a new repository still got the old readers](upgrade-gave-old-readers.md)
+- [An abandoned deletion or push landed on top of a repeated push](abandoned-write-beats-a-repeated-push.md)
+- [An abandoned push landed after its repository was made public](abandoned-push-lands-after-a-grant.md)
+- [An abandoned rename took a later push with it](abandoned-rename-takes-a-later-push.md)
+- [An abandoned write created a repository after a 404](a-404-held-nothing-off.md)
+- [An absence lost the admin's settings](absence-loses-settings.md)
+- [An agent couldn't open a path that isn't UTF-8](agents-could-not-open-a-path.md)
+- [An entry of 8a4a678 folded differently after the upgrade](an-older-entry-dropped-its-links.md)
+- [An escaped slash kept its backslash in quoted text](slash-in-quoted-regex.md)
+- [An etcd disk from before a recovery overwrote the other two](etcd-disk-from-before-a-recovery.md)
+- [An etcd member crashed as it stopped](an-etcd-member-crashed-as-it-stopped.md)
+- [An export changed a request in flight](an-export-changed-a-request-in-flight.md)
+- [An export gave one path another's lines](export-gives-another-paths-lines.md)
+- [An export's cursor took gigabytes](an-export-cursor-took-gigabytes.md)
+- [An object that the store failed to give blocked its own repair](unread-object-blocks-repair.md)
+- [An old copy of etcd blamed the store, and never named `spur recover`](old-etcd-blames-the-store.md)
+- [An oversized file that an earlier release had turned empty stayed so](upgrade-keeps-moved-oversized-file-empty.md)
+- [An oversized file that was moved by its id turned empty](moved-oversized-file.md)
+- [An ssh URL with its own port kept a repository public](ssh-port-kept-a-repository-public.md)
+- [An unrelated folder with a clone in it made a retired repository private](divided-folder-changes-a-retired-repository.md)
+- [An upgrade during a remote's outage left its repository private](upgrade-during-an-outage.md)
+- [An upgrade took an old copy of the store](upgrade-takes-an-old-copy-of-the-store.md)
+- [Another port of the host got the session](cookie-goes-to-other-ports.md)
+- [Another pusher's private repository turned public when it moved](anothers-private-repository-turned-public.md)
+- [Another spelling of an argument or an address made sync forget](records-keyed-by-spelling.md)
+- [Back showed results after access had gone](back-shows-withdrawn-results.md)
+- [Bodies took unbounded memory](bodies-took-unbounded-memory.md)
+- [Cached slices kept whole bundles](cached-slices-kept-whole-bundles.md)
+- [Classifying a small file took quadratic time](classifying-took-quadratic-time.md)
+- [Content that healed a repository was in no store](refilled-content-was-in-no-store.md)
+- [Content that was split between twins healed nothing](content-split-between-twins-heals-nothing.md)
+- [Damaged repositories past 1,000 weren't counted](damaged-list-is-cut.md)
+- [Definitions after a comparison in a template were missed](definitions-after-a-comparison-were-missed.md)
+- [Deleted content outlived an audit](deleted-content-outlived-an-audit.md)
+- [Deleted objects made the archive's listing time out](archive-listing-times-out.md)
+- [Dropping old reader lists stalled all writes](old-reader-lists-stall-writes.md)
+- [During an upgrade, `symbol:` lacked files and was called complete](symbol-lacks-files-during-an-upgrade.md)
+- [Each colleague's search rebuilt the sight of the same files](sights-were-rebuilt-for-each-colleague.md)
+- [Idle connections locked others out](idle-connections-locked-others-out.md)
+- [Ignored files were indexed beside a repository, or through a link](rules-above-a-folder-dropped.md)
+- [Indexing a run's paths took memory without bound](indexing-paths-filled-memory.md)
+- [Just after a recovery, a catalog said that etcd was lost](catalog-calls-etcd-lost-after-recovery.md)
+- [Lag went unreported after a restart, if clocks differed](skewed-clock-hides-lag.md)
+- [Large pages held twice what they were charged](slow-readers-of-pages-outgrew-their-charge.md)
+- [Large pushes deadlocked](large-pushes-deadlocked.md)
+- [Large pushes that had only begun held up small ones](slow-first-chunks-held-up-small-pushes.md)
+- [Large uploads outgrew their budget](large-uploads-outgrew-their-budget.md)
+- [Links in a work tree that had lost its `.git` hung the push](links-in-a-former-repository.md)
+- [Lists of repositories hid lag, and were stale](lists-hide-lag.md)
+- [Long lines filled the temporary folder](long-lines-filled-the-temporary-folder.md)
+- [Long paths filled a shard process's memory](long-paths-filled-memory.md)
+- [Long-running commands sent the admin token to a stopped cluster's port](token-goes-to-the-old-port.md)
+- [Lost records were not all made good](lost-records-were-not-made-good.md)
+- [More lines failed for a file with a newline in its name](newline-in-a-name-hides-lines.md)
+- [Naming an ignored folder dropped all of the rules above it](ignored-folder-drops-all-rules.md)
+- [New code at an old path followed the old repository's rename](new-code-follows-an-old-rename.md)
+- [Null readers kept all readers](null-readers.md)
+- [Of two overlapping pushes of one commit, the slower lost its attributes or source](twin-push-drops-its-attributes.md)
+- [On Garage, one bad block cost a backup its catalog and the spare](backups-spare-shares-its-blocks.md)
+- [On S3, a bad bit that nothing needed stopped every backup](one-bad-bit-on-s3-stops-backups.md)
+- [One bad bit cost a restore from S3 a whole bundle](restore-from-s3-lost-a-whole-bundle.md)
+- [One bad bit in a member's head made it diverge unseen](bad-head-in-one-etcd-member.md)
+- [One bad bit in one etcd member stopped a catalog](one-bad-etcd-member.md)
+- [One damaged repository keeps deleted content](one-damaged-repository-keeps-deleted-content.md)
+- [One damaged repository stopped every backup](damaged-repository-stops-backups.md)
+- [One endpoint that served another bucket lost pushes](one-endpoint-serves-another-bucket.md)
+- [One entry from a wrong clock deleted live tokens](wrong-clock-deletes-live-tokens.md)
+- [One shared file name let an unrelated folder replace a wide repository](one-name-passes-for-a-wide-folder.md)
+- [One token took every place for pushes](one-token-took-every-place-for-pushes.md)
+- [One token's slow large pushes could hold all of the pool](slow-large-pushes-hold-the-pool.md)
+- [One token's slow large pushes shut out all others'](slow-large-pushes-shut-out-other-tokens.md)
+- [One view of the page showed two commits](page-shows-two-commits.md)
+- [Other refs were taken for a branch](other-refs-taken-for-a-branch.md)
+- [Plain folders froze once the repository beside them was cloned again](plain-folders-froze-beside-a-new-clone.md)
+- [Pushes that trickled kept other tokens' pushes out](trickling-pushes-kept-their-memory.md)
+- [Pushes waited for each other's zstd windows](zstd-windows-made-pushes-wait.md)
+- [Queries of 10 to 80 times the share were never refused](broad-queries-were-never-refused.md)
+- [Queries of many regexes took gigabytes in a shard process](cached-queries-kept-their-automata.md)
+- [Queries well within the share were refused as too broad](affordable-queries-were-refused.md)
+- [Raising a full etcd's quota made shards missing](restart-on-a-full-etcd-loses-shards.md)
+- [Raw gave a newer text than the screen's](raw-gives-newer-text.md)
+- [Reads of a large team had no budget](reads-of-a-large-team-had-no-budget.md)
+- [Rebuilding a shard's locations read every tree](lost-locations-read-every-tree.md)
+- [Refills that failed downloaded every kept bundle at each try](refills-downloaded-every-kept-bundle.md)
+- [Refusals followed the clock on a busy machine](refusals-followed-the-clock.md)
+- [Replacing a large team stalled all writes, and could take 4 GB in every catalog](large-team-stalls-the-catalog.md)
+- [Reports went back alone to a silent gateway](reports-return-alone.md)
+- [Requests waited for each other's room](requests-waited-for-each-others-room.md)
+- [`rm -rf` of a followed folder published its ignored files](deleted-folder-publishes-ignored-files.md)
+- [Searchable content couldn't be named by id just after a loss](searchable-content-is-refused-after-a-loss.md)
+- [Short pushes took gigabytes in a gateway](small-pushes-took-gigabytes.md)
+- [Short-lived files stopped every push of a plain folder](short-lived-files-freeze-a-folder.md)
+- [Silent requests were never closed](silent-requests-were-never-closed.md)
+- [Slow readers got everyone refused](slow-readers-refused-everyone.md)
+- [Small pushes waited for large ones' cores](small-pushes-waited-for-large-ones-cores.md)
+- [Someone who joined a team read a secret whose removal was acknowledged](joining-a-team-shows-a-replaced-commit.md)
+- [`spur adopt-store` took the folder of a cluster that was running](a-running-cluster-adopts-a-store.md)
+- [`spur backup --verify` forgot a bad file that it couldn't replace](verify-forgets-a-bad-file.md)
+- [`spur backup --verify` passed a backup that it couldn't mend](verify-passes-a-bad-backup.md)
+- [`spur recover` called nothing missing beside a later disk](recovery-ignores-a-later-disk.md)
+- [`spur recover` ran beside a cluster whose leader had just stopped](recover-beside-a-stopped-leader.md)
+- [spur repo create could replace another's settings](create-replaces-settings.md)
+- [spur up stopped following after its token was rotated](up-stops-after-token-rotation.md)
+- [spur up trusted its own memory](up-trusts-its-memory.md)
+- [`spur up` took a divided folder whole again](up-revives-a-divided-folder.md)
+- [`spur up` took over a folder that was pushed with its repositories](up-takes-over-a-named-folder.md)
+- [Status allowed stopping the last twin](status-allows-a-second-stop.md)
+- [Stopping all machines at once often wasn't a clean stop](stop-of-all-machines-is-not-clean.md)
+- [Stored paths add up in a shard process's memory](stored-paths-add-up-in-memory.md)
+- [Sync mirrored its own clones](sync-mirrors-its-own-clones.md)
+- [The admin token went to whatever took the gateway's port](token-goes-to-the-gateways-successor.md)
+- [The cluster couldn't read the note of a backup that root ran](roots-note-is-never-read.md)
+- [The cluster started on a rollback that its shards had noticed](rollback-that-shards-noticed.md)
+- [The collector's pace multiplied a burst](the-collectors-pace-multiplied-a-burst.md)
+- [The ends of unread pages were in no budget](ends-of-pages-had-no-budget.md)
+- [The first push after `spur adopt-store` got 503](first-push-after-adopting-a-store.md)
+- [The hook did nothing if it couldn't write its log](hook-dies-without-its-log.md)
+- [The hook gave an emptied repository's readers to another](hook-takes-an-emptied-repository.md)
+- [The link of spur up was the admin token](link-holds-the-admin-token.md)
+- [The next backup after a loss removed the last good copy](backup-removes-the-last-good-copy.md)
+- [The only admin token outlived its line](only-admin-token-outlived-its-line.md)
+- [The page saved an export after a sign-out](export-outlives-a-sign-out.md)
+- [The page's totals were of another commit than its list](totals-of-another-commit.md)
+- [The readable list skipped a renamed repository](list-skips-renamed.md)
+- [The refusal of a token could outlast a search's timeout](the-refusal-of-a-token-outlasted-the-timeout.md)
+- [The size of private code changed a stranger's answer](private-size-changes-an-answer.md)
+- [The status counted a replica that was about to be dropped](status-counted-a-replica-about-to-go.md)
+- [The status said nothing of a stale backup](status-hides-a-stale-backup.md)
+- [The upgrade took a folder for divided that never was, and missed one that was](upgrade-divides-a-whole-folder.md)
+- [The word prototype gave a Go definition a wrong owner](prototype-gave-a-wrong-owner.md)
+- [Tool calls took gigabytes](tool-calls-took-gigabytes.md)
+- [Twins that each lack another lost bundle waited for each other](twins-wait-for-each-other.md)
+- [Two hosts under one name lost repositories with the same id](two-hosts-share-an-id.md)
+- [Two kinds of broken connection were not retried](broken-connection-not-retried.md)
+- [Two ssh accounts' repositories were one source](two-ssh-accounts-are-one-source.md)
+- [Two terms were read as one regex](two-terms-one-regex.md)
+- [Two uses of a link at one instant both signed in](link-signs-in-twice.md)
+- [Under a machine's new name, a divided or emptied folder was passed over](new-machine-name-passes-over-folders.md)
+- [Under a new host name, a work tree without its `.git` was published](new-host-name-and-lost-git-folder.md)
+- [Uploads of the largest files killed a gateway under a cap](the-largest-files-outgrew-a-gateway.md)
+- [Verification gave no verdict on a large cluster](verify-gives-no-verdict.md)
+- [Verification passed a destroyed tree](verify-reads-its-cache.md)
+- [What a search's time still told of code that was never readable](time-tells-a-little-of-private-code.md)
+- [When owners' ids ran out, revocations were refused](last-owner-id-stops-revocations.md)
+- [While a list was absent, nothing turned private](absent-list-closed-nothing.md)
+- [With a Garage host down, a listing behind many deletes still failed](dead-store-host-hides-a-slow-listing.md)
+- [With one of Garage's hosts down, a backup failed when an object was collected under it](backup-fails-with-a-store-host-down.md)
+- [With the catalog paused, a search outlasted its timeout](paused-catalog-outlasts-the-timeout.md)
+- [Without its record, a named line took another repository's readers](line-took-readers-after-three-steps.md)
+- [Work outside the queue failed searches](work-outside-the-queue-failed-searches.md)
+- [Work that wasn't charged starved other searches, and cut its own short](uncharged-work-starves-others.md)
+- [Writes that landed late passed for proof that a backup was current](late-writes-prove-a-backup.md)
