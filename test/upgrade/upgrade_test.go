@@ -20,13 +20,13 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-var write = flag.String("write", "", "`file` in which TestWrite stores a data folder of this release")
+var write = flag.String("write", "", "`file` in which TestWrite or TestWriteSources stores what this release leaves")
 
 // caches are the folders that a cluster can rebuild.
 var caches = []string{"catalog-0", "shard-0"}
 
 // released are the folders that each release's own binary left, with pushes waiting. The second ran with `--relays 1`.
-var released = []string{"testdata/v1-waiting.zip", "testdata/v2-waiting.zip", "testdata/v3-waiting.zip"}
+var released = []string{"testdata/v1-waiting.zip", "testdata/v2-waiting.zip", "testdata/v3-waiting.zip", "testdata/v4-waiting.zip"}
 
 const shared = "package lib\n\nfunc NeedleShared() {}\n"
 
@@ -66,15 +66,24 @@ func TestWrite(t *testing.T) {
 		t.Skip("-write isn't set")
 	}
 	c := fill(t)
-	// Secrets are made anew, and the rest only describes the processes.
+	strip(t, c)
+	store(t, c.Dir)
+}
+
+// strip removes a stopped cluster's secrets, which are made anew, and what only describes its processes.
+func strip(t *testing.T, c *harness.Cluster) {
 	for _, name := range []string{"admin-token", "cluster-secret", "debug-token", "etcd-0/tls", "logs", "processes.json"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, name)))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, "up.json"), withoutPorts(t, c.Dir), 0o600))
+}
+
+// store writes a folder to the file that -write names.
+func store(t *testing.T, dir string) {
 	file, err := os.OpenFile(*write, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	require.NoError(t, archive.AddFS(os.DirFS(c.Dir)))
+	require.NoError(t, archive.AddFS(os.DirFS(dir)))
 	require.NoError(t, archive.Close())
 	require.NoError(t, file.Close())
 }
@@ -112,13 +121,17 @@ func open(t *testing.T, path string, lost []string) *harness.Cluster {
 }
 
 func unpack(t *testing.T, path string, lost []string) *harness.Cluster {
+	c := harness.NewCluster(t)
+	unzip(t, path, c.Dir)
+	wipe(t, c, lost)
+	return c
+}
+
+func unzip(t *testing.T, path, dir string) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
-	c := harness.NewCluster(t)
-	require.NoError(t, os.CopyFS(c.Dir, archive))
-	wipe(t, c, lost)
-	return c
+	require.NoError(t, os.CopyFS(dir, archive))
 }
 
 func wipe(t *testing.T, c *harness.Cluster, folders []string) {
