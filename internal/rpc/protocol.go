@@ -12,7 +12,7 @@ import (
 
 // protocol is in every process's certificate. It changes when a process that ignored
 // a new field of a message could give a wrong answer.
-const protocol = "protocol 4"
+const protocol = "protocol 5"
 
 var errOtherRelease = errors.New("the peer runs a release of Spur that can't work with this one: stop every process, upgrade them all, and start them again")
 

@@ -21,7 +21,7 @@ import (
 
 // Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
-var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4"}
+var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4", "testdata/format5"}
 
 // eachOpening runs a test on a fixture's log and on its checkpoint.
 func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {

@@ -24,7 +24,7 @@ import (
 )
 
 // Format is the version of the entries that are written. Older ones are still read.
-const Format = 4
+const Format = 5
 
 var (
 	// ErrDamaged means that the database can't be trusted and must be restored.
