@@ -13,6 +13,7 @@ import (
 )
 
 func TestTeamsAndTokensAreReadBack(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.must("team", "add", "acme/eng", "bob", "ann")
 	u.must("team", "add", "acme/eng", "cy")
@@ -32,6 +33,7 @@ func TestTeamsAndTokensAreReadBack(t *testing.T) {
 }
 
 func TestSeveralRepositoriesAreSetAtOnce(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.must("repo", "create", "o/a")
 	u.must("repo", "create", "o/b")
@@ -52,6 +54,7 @@ func TestSeveralRepositoriesAreSetAtOnce(t *testing.T) {
 }
 
 func TestRepositoriesAreInOrderAcrossPages(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	admin, err := client.New(client.Config{Server: u.URL, Token: u.AdminToken})
 	require.NoError(t, err)
@@ -84,6 +87,7 @@ func TestRepositoriesAreInOrderAcrossPages(t *testing.T) {
 }
 
 func TestARevocationThatEndsNothingFails(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	token := strings.TrimSpace(u.must("token", "create", "ann"))
 	for user, why := range map[string]string{"anne": "nothing was ended", token: "that is a token"} {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestGitAttributesAreHonoured(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	content := files{
 		".gitattributes": "gen/** linguist-generated\nvendor/** -linguist-vendored\n*.tmpl linguist-language=Go\n",

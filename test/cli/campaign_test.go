@@ -46,6 +46,7 @@ type campaign struct {
 
 // Each round has the admin act, then the hosts change, then a fault, and then one pass.
 func TestAPassPutsEverythingRight(t *testing.T) {
+	t.Parallel()
 	t.Logf("seed %d", *mirrorSeed)
 	c := campaign{hosts: startHosts(t), random: rand.New(rand.NewPCG(*mirrorSeed, 0)), deletions: rand.New(rand.NewPCG(*mirrorSeed, 1)), taken: map[string]int{}}
 	c.makeHookToken()

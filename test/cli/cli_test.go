@@ -28,20 +28,33 @@ type user struct {
 }
 
 func newUser(t *testing.T, args ...string) user {
-	harness.Binary(t) // Built before Go's own caches are hidden.
-	home := t.TempDir()
-	t.Setenv("GORACE", "atexit_sleep_ms=0") // Otherwise each command of a race build idles for a second.
-	t.Setenv("HOME", home)
-	t.Setenv("XDG_CACHE_HOME", filepath.Join(home, "cache"))
-	for _, name := range []string{"SPUR_SERVER", "SPUR_TOKEN"} {
-		t.Setenv(name, "")
-		os.Unsetenv(name)
-	}
-	return user{harness.Up(t, append([]string{"--shards=4", "--nodes=2"}, args...)...), t}
+	u, home := user{harness.NewCluster(t), t}, t.TempDir()
+	u.setenv("GORACE", "atexit_sleep_ms=0") // Otherwise each command of a race build idles for a second.
+	u.setenv("HOME", home)
+	u.setenv("XDG_CACHE_HOME", filepath.Join(home, "cache"))
+	u.setenv("PATH", filepath.Dir(harness.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
+	t.Cleanup(u.Crash) // The cluster must end before the home is removed.
+	u.Start(append([]string{"--shards=4", "--nodes=2"}, args...)...)
+	return u
 }
 
-func (u user) command(args ...string) *exec.Cmd {
-	return exec.CommandContext(u.t.Context(), harness.Binary(u.t), args...)
+// setenv sets a variable for this user's later commands. Other tests run meanwhile, so the process's own stay as they are.
+func (u user) setenv(name, value string) { u.Env = append(u.Env, name+"="+value) }
+
+// program returns a command that runs in the user's environment.
+func (u user) program(name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(u.t.Context(), name, args...)
+	cmd.Env = harness.Environment(u.Env)
+	return cmd
+}
+
+func (u user) command(args ...string) *exec.Cmd { return u.program(harness.Binary(u.t), args...) }
+
+// gitPush pushes the branch main to a bare repository, whose hooks run in the user's environment.
+func (u user) gitPush(work, bare pushtest.Dir) {
+	u.t.Helper()
+	out, err := u.program("git", "-C", work.Path, "push", bare.Path, "main").CombinedOutput()
+	require.NoError(u.t, err, "git push: %s", out)
 }
 
 // run runs spur with neither a server nor a token named.
@@ -75,6 +88,7 @@ func (u user) awaitLines(query string, want ...string) {
 }
 
 func TestUpIndexesAndFollows(t *testing.T) {
+	t.Parallel()
 	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/todo": "needle 1\n"})
 	repo, empty := pushtest.Init(t, src.Join("acme/api")), pushtest.Init(t, src.Join("empty"))
 	repo.Commit(files{"a": "needle 2\n"})
@@ -90,6 +104,7 @@ func TestUpIndexesAndFollows(t *testing.T) {
 }
 
 func TestPushSearchAndAdminister(t *testing.T) {
+	t.Parallel()
 	u, repo := newUser(t), pushtest.Init(t, t.TempDir())
 	require.NoError(t, os.Symlink("/etc/passwd", repo.Join("outside")))
 	repo.Commit(files{"a.go": "one\r\nf(A || b)\r\nthree\r\n", "latin1": "caf\xe9 \x1b[2J\n", "many": strings.Repeat("repeated line\n", 50_000)})
@@ -149,6 +164,7 @@ func TestPushSearchAndAdminister(t *testing.T) {
 }
 
 func TestMissingShardsAreAnError(t *testing.T) {
+	t.Parallel()
 	u := newUser(t, "--replicas=1", "--restart-after=1h")
 	u.Processes("shard")[0].Kill(t)
 	out := u.run("search", "anything")
@@ -160,6 +176,7 @@ func TestMissingShardsAreAnError(t *testing.T) {
 }
 
 func TestAWideFolderFollowsItsRenamedRepositoryWhileNoShardIsUp(t *testing.T) {
+	t.Parallel()
 	u := newUser(t, "--nodes=1", "--replicas=1", "--restart-after=1h")
 	pages := files{}
 	for i := range 5001 {
@@ -184,6 +201,7 @@ func TestAWideFolderFollowsItsRenamedRepositoryWhileNoShardIsUp(t *testing.T) {
 }
 
 func TestDrain(t *testing.T) {
+	t.Parallel()
 	u := newUser(t, "--replicas=1")
 	u.must("push", "--repo=o/r", "--wait", pushtest.Folder(t, t.TempDir(), files{"a": "needle 1", "b": "needle 2", "c": "needle 3"}).Path)
 	u.must("drain", "--wait", "shard-0")

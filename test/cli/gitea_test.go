@@ -147,6 +147,7 @@ func (g realGitea) starAndArchive(name string) {
 func (g realGitea) renameOrg(to string) { g.call("POST /orgs/acme/rename", `{"new_name": %q}`, to) }
 
 func TestGiteaThatRequiresSigningIn(t *testing.T) {
+	t.Parallel()
 	g, o := startGitea(t)
 	g.create("api", "apiword", false)
 	o.once()
@@ -164,6 +165,7 @@ func TestGiteaThatRequiresSigningIn(t *testing.T) {
 }
 
 func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
+	t.Parallel()
 	g, o := startGitea(t)
 	ann := strings.TrimSpace(o.must("token", "create", "ann"))
 	data, backup := o.root.Join("data"), o.root.Join("backup")
@@ -187,16 +189,19 @@ func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
 }
 
 func TestAnOrgIsRenamedOnGitea(t *testing.T) {
+	t.Parallel()
 	g, o := startGitea(t)
 	followsARenamedOrg(t, o, g)
 }
 
 func TestFollowsAnOrgOnGitea(t *testing.T) {
+	t.Parallel()
 	g, o := startGitea(t)
 	followsAnOrg(t, o, g)
 }
 
 func TestGiteasWebhooks(t *testing.T) {
+	t.Parallel()
 	for _, format := range []string{"json", "form"} {
 		t.Run(format, func(t *testing.T) {
 			g, o := startGitea(t)
@@ -230,6 +235,7 @@ func TestGiteasWebhooks(t *testing.T) {
 }
 
 func TestAResultLinksToItsLineOnGitea(t *testing.T) {
+	t.Parallel()
 	g, o := startGitea(t)
 	g.create("api", "apiword", false)
 	content := base64.StdEncoding.EncodeToString([]byte("# Title\n\nlinkword\n"))

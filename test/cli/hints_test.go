@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"net/http"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 )
 
 func TestHintsAndLongNames(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	push := func(repo string, contents files) {
 		u.must("push", "--repo="+repo, "--wait", pushtest.Folder(t, t.TempDir(), contents).Path)
@@ -27,7 +27,7 @@ func TestHintsAndLongNames(t *testing.T) {
 			require.NotZero(t, out.ExitCode)
 			suggestion := regexp.MustCompile(`^(?:spur: .+\n)+spur: try this query: (.+)\n$`).FindStringSubmatch(out.Stderr)
 			require.NotNil(t, suggestion, out.Stderr)
-			found, err := exec.CommandContext(t.Context(), "bash", "-c", `"$0" search `+suggestion[1], harness.Binary(t)).Output()
+			found, err := u.program("bash", "-c", `"$0" search `+suggestion[1], harness.Binary(t)).Output()
 			require.NoError(t, err, suggestion[1])
 			require.Equal(t, "corp/bank/web/a.go:1:don't $HOME!\n", string(found))
 		}
@@ -72,6 +72,7 @@ func (u user) agent(t *testing.T) func(tool string, arguments map[string]any) st
 }
 
 func TestMCPOverHTTPRefusesForeignOriginsAndBadTokens(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	good, revoked := strings.TrimSpace(u.must("token", "create", "ann")), strings.TrimSpace(u.must("token", "create", "bob"))
 	u.must("token", "revoke", "bob")

@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -13,9 +12,10 @@ import (
 )
 
 func TestPushSuppliesLinksWithoutTheLogin(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	clone := t.TempDir()
-	script := exec.CommandContext(t.Context(), "sh", "-ec", `git init -q; printf '\nneedle\n' >'a b.go'; git add .
+	script := u.program("sh", "-ec", `git init -q; printf '\nneedle\n' >'a b.go'; git add .
 		git -c user.name=t -c user.email=t@example.com commit -qm first
 		git remote add origin https://ann:hunter2@gitlab.example.com/o/r.git; git rev-parse HEAD`)
 	script.Dir = clone
@@ -35,12 +35,13 @@ func TestPushSuppliesLinksWithoutTheLogin(t *testing.T) {
 	u.pushFiles("o/r", files{"other": "needle\n"})
 	require.Empty(t, link(), "the links of an earlier source go")
 
-	t.Setenv("SPUR_TOKEN", strings.TrimSpace(u.must("token", "create", "ci", "--push=o")))
+	u.setenv("SPUR_TOKEN", strings.TrimSpace(u.must("token", "create", "ci", "--push=o")))
 	u.must("push", "--repo=o/pushed", "--wait", clone)
 	require.NotContains(t, u.must("repo", "show", "--json", "o/pushed"), "gitlab.example.com/o/r/-/blob", "a token that can only push sets no links")
 }
 
 func TestSyncGuessesLinksFromAListedURL(t *testing.T) {
+	t.Parallel()
 	s := newUser(t).site(t)
 	pushtest.Init(t, s.root.Join("acme/api.git")).Commit(files{"a.go": "needle\n"})
 	s.home.Write(files{"urls": s.host + "/acme/api.git\n"})
@@ -50,6 +51,7 @@ func TestSyncGuessesLinksFromAListedURL(t *testing.T) {
 }
 
 func TestUsersListWhatTheyMayRead(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	for name, setting := range map[string]string{
 		"a/open": "--public", "b/open": "--public", "a/ann": "--readers=user:ann", "a/team": "--readers=team:a/t",
@@ -82,7 +84,7 @@ func TestUsersListWhatTheyMayRead(t *testing.T) {
 	u.must("team", "clear", "a/t")
 	require.ElementsMatch(t, []string{"a/open", "a/ann"}, list(ann, "a"))
 
-	t.Setenv("SPUR_TOKEN", ann)
+	u.setenv("SPUR_TOKEN", ann)
 	require.Regexp(t, `^a/ann .*\na/open .*\n$`, u.must("repo", "list", "--owner=a"))
 	require.Equal(t, "2 repositories.\nb/all (not indexed) (private)\nb/open (not indexed)\n", u.tools()("list_repos", map[string]any{"owner": "b"}))
 }

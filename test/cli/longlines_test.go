@@ -8,6 +8,7 @@ import (
 )
 
 func TestACutLineIsMarkedEverywhere(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	long := strings.Repeat("x", 2000)
 	u.pushFiles("o/r", files{"a": "start" + long + "\n" + long + "end\n"})

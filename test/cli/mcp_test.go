@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -24,6 +23,7 @@ func (token bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAgentReadsWhatItsUserMay(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.must("push", "--repo=o/r", "--wait", pushtest.Folder(t, t.TempDir(), files{"a.go": "package a\n\nvar needle int\n"}).Path)
 	u.must("repo", "set", "o/r", "--readers=user:ann")
@@ -31,7 +31,7 @@ func TestAgentReadsWhatItsUserMay(t *testing.T) {
 
 	for token, mayRead := range map[string]bool{ann: true, bob: false, "": false} {
 		stdio := u.command("mcp")
-		stdio.Env = append(os.Environ(), "SPUR_TOKEN="+token)
+		stdio.Env = append(stdio.Env, "SPUR_TOKEN="+token)
 		for _, transport := range []mcp.Transport{
 			&mcp.CommandTransport{Command: stdio},
 			&mcp.StreamableClientTransport{Endpoint: u.URL + "/mcp", HTTPClient: &http.Client{Transport: bearer(token)}},

@@ -25,6 +25,7 @@ func (u user) exportCSV(query ...string) [][]string {
 }
 
 func TestCountAndExportCallSites(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.pushFiles("o/a", files{"a.go": "open()\n", "b.py": "open()\n", "c.go": "reopen()\n"})
 	u.pushFiles("o/b", files{"=x.txt": "=open(\"a,b\")\n\t@open\n1e5\n"})
@@ -59,6 +60,7 @@ func (u user) tools() func(tool string, arguments map[string]any) string {
 }
 
 func TestAgentExploresARepository(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.pushFiles("o/r", files{
 		"read me": "call Parse\nor Parse\n", "src/parse.go": "package p\n\nfunc Parse() {}\n", "src/use.go": "package p\n\nvar x = ParseAll()\n",

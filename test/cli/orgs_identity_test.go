@@ -50,6 +50,7 @@ func followsARenamedOrg(t *testing.T, o orgSync, host codeHost) {
 }
 
 func TestAnOrgIsRenamedOnAMock(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"github", "gitlab"} {
 		t.Run(kind, func(t *testing.T) {
 			host, o := newMockHost(newUser(t).site(t), kind)
@@ -65,6 +66,7 @@ func TestAnOrgIsRenamedOnAMock(t *testing.T) {
 
 // Earlier releases kept no time of creation, which is as if the host gave none.
 func TestAReusedIDGetsNoReaders(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		knowsCreation bool
 		org, name     string
@@ -101,6 +103,7 @@ func TestAReusedIDGetsNoReaders(t *testing.T) {
 }
 
 func TestAHostInPrivateMode(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "github")
 	host.signInRequired = true
 	host.create("api", "internalword", false)
@@ -110,6 +113,7 @@ func TestAHostInPrivateMode(t *testing.T) {
 }
 
 func TestGitLabClosesToASyncWithNoToken(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "gitlab")
 	host.anonymous = true
 	o.args = []string{"--public", "--gitlab", o.url, "--data", o.home.Join("data")}
@@ -128,6 +132,7 @@ func TestGitLabClosesToASyncWithNoToken(t *testing.T) {
 }
 
 func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "github")
 	server, err := url.Parse(o.URL)
 	require.NoError(t, err)
@@ -145,7 +150,7 @@ func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
 		http.Error(w, "lost", http.StatusBadRequest)
 	}))
 	defer proxy.Close()
-	t.Setenv("SPUR_TOKEN", o.AdminToken)
+	o.setenv("SPUR_TOKEN", o.AdminToken)
 	o.args = append(o.args, "--server", proxy.URL)
 	host.create("old", "anyword", false)
 	o.once()
@@ -160,6 +165,7 @@ func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
 }
 
 func TestARenameThatWasNeverRecordedLeavesNoMiddleName(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "github")
 	host.create("first", "anyword", false)
 	o.once()

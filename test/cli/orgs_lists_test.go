@@ -26,12 +26,13 @@ func (o orgSync) withList(scheme, name string) func() harness.Output {
 		"urls": line.String() + " " + name,
 		"ssh":  "for last; do :; done\neval \"set -- $last\"\nexec git upload-pack \"" + o.root.Path + "$2\"\n",
 	})
-	o.t.Setenv("GIT_SSH_COMMAND", "sh "+o.home.Join("ssh"))
-	o.t.Setenv("GIT_SSH_VARIANT", "ssh")
+	o.setenv("GIT_SSH_COMMAND", "sh "+o.home.Join("ssh"))
+	o.setenv("GIT_SSH_VARIANT", "ssh")
 	return func() harness.Output { return o.try(o.home.Join("urls")) }
 }
 
 func TestAListsLineGivesAForkNoReaders(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"", "team/copy"} {
 		t.Run("named "+name, func(t *testing.T) {
 			host, o := newMockHost(newUser(t).site(t), "github")
@@ -59,6 +60,7 @@ func TestAListsLineGivesAForkNoReaders(t *testing.T) {
 }
 
 func TestAnSSHLineKeepsNothingPublicThatItsOrgHasHidden(t *testing.T) {
+	t.Parallel()
 	for _, losesRecords := range []bool{false, true} {
 		host, o := newMockHost(newUser(t).site(t), "github")
 		host.create("api", "openword", false)

@@ -130,6 +130,7 @@ func followsAnOrg(t *testing.T, o orgSync, host codeHost) {
 }
 
 func TestFollowsAnOrgOnAMock(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"github", "gitlab"} {
 		t.Run(kind, func(t *testing.T) {
 			host, o := newMockHost(newUser(t).site(t), kind)
@@ -139,6 +140,7 @@ func TestFollowsAnOrgOnAMock(t *testing.T) {
 }
 
 func TestSyncSuppliesLinksInTheFormOfTheHost(t *testing.T) {
+	t.Parallel()
 	for kind, form := range map[string]string{"github": "/blob/", "gitlab": "/-/blob/"} {
 		t.Run(kind, func(t *testing.T) {
 			host, o := newMockHost(newUser(t).site(t), kind)
@@ -158,6 +160,7 @@ func TestSyncSuppliesLinksInTheFormOfTheHost(t *testing.T) {
 }
 
 func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "gitlab")
 	for _, name := range []string{"bank/web", "members", "internal", "doomed"} {
 		host.create(name, "labword", false)
@@ -171,6 +174,7 @@ func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
 }
 
 func TestGitLabWithoutAToken(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "gitlab")
 	host.anonymous = true
 	host.create("api", "openword", false)
@@ -179,6 +183,7 @@ func TestGitLabWithoutAToken(t *testing.T) {
 }
 
 func TestAFailedListingHoldsBackNoOtherOrg(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "gitlab")
 	host.repo("broken/kept.git", "anyword")
 	host.create("old", "anyword", false)
@@ -201,6 +206,7 @@ func TestAFailedListingHoldsBackNoOtherOrg(t *testing.T) {
 }
 
 func TestAListedForkDoesNotAdoptARepositoryWithNoSource(t *testing.T) {
+	t.Parallel()
 	host, o := newMockHost(newUser(t).site(t), "github")
 	host.create("api", "openword", false)
 	o.must("push", "--public", "--repo=acme/api", host.folder("api"))
@@ -212,6 +218,7 @@ func TestAListedForkDoesNotAdoptARepositoryWithNoSource(t *testing.T) {
 }
 
 func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"github", "gitlab"} {
 		t.Run(kind, func(t *testing.T) {
 			host, o := newMockHost(newUser(t).site(t), kind)

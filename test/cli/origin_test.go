@@ -12,6 +12,7 @@ import (
 )
 
 func TestLinksFollowTheOrigin(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	clone := pushtest.Init(t, t.TempDir())
 	clone.Commit(files{"a.go": "needle\n"})

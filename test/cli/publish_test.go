@@ -13,6 +13,7 @@ import (
 )
 
 func TestPushPublicNeverShowsTheCommitThatItReplaces(t *testing.T) {
+	t.Parallel()
 	s := newUser(t).site(t)
 	repo := s.repo("o/r", "oldsecret")
 	s.must("push", "--wait", repo.Path)
@@ -29,6 +30,7 @@ func TestPushPublicNeverShowsTheCommitThatItReplaces(t *testing.T) {
 }
 
 func TestClosingAFolderReachesWhatItLeavesOut(t *testing.T) {
+	t.Parallel()
 	u, src := newUser(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
 	outer, inner := pushtest.Init(t, src.Join("outer")), pushtest.Init(t, src.Join("outer/inner"))
 	inner.Commit(files{"b": "needle\n"})

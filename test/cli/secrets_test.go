@@ -27,9 +27,9 @@ func resave(t *testing.T, path string, as encoding.Encoding) {
 }
 
 func TestSecretFilesAsWindowsSavesThem(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	s, utf16 := u.site(t), unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)
-	t.Setenv("PATH", filepath.Dir(harness.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
 
 	t.Run("a token read by a shell", func(t *testing.T) {
 		out := harness.Run(t, "\ufeff"+u.AdminToken+"\r", "status", "--server", u.URL)
@@ -44,7 +44,7 @@ func TestSecretFilesAsWindowsSavesThem(t *testing.T) {
 		require.NoError(t, os.WriteFile(bare.Join("hooks/post-receive"), []byte(s.must("hook")), 0o755))
 		bare.Git("config", "spur.server", u.URL)
 		bare.Git("config", "spur.tokenFile", s.home.Join("token"))
-		s.repo("work", "hookword").Git("push", bare.Path, "main")
+		s.gitPush(s.repo("work", "hookword"), bare)
 		s.awaitHolders(u.AdminToken, "hookword", "windows/hook")
 	})
 	t.Run("the webhook secret", func(t *testing.T) {
@@ -60,12 +60,15 @@ func TestSecretFilesAsWindowsSavesThem(t *testing.T) {
 	t.Run("the cluster's admin token", func(t *testing.T) {
 		require.NoError(t, u.Stop(syscall.SIGTERM))
 		resave(t, filepath.Join(u.Dir, "admin-token"), utf16)
-		harness.NewWorkshop(t).Spawn("up", "up", "--data", u.Dir, "--listen", strings.TrimPrefix(u.URL, "http://"), s.repo("windows/up", "upword").Path)
+		shop := harness.NewWorkshop(t)
+		shop.Env = u.Env
+		shop.Spawn("up", "up", "--data", u.Dir, "--listen", strings.TrimPrefix(u.URL, "http://"), s.repo("windows/up", "upword").Path)
 		u.site(t).awaitLines("upword", "windows/up/f:1:upword")
 	})
 }
 
 func TestSyncAsksForNoPassword(t *testing.T) {
+	t.Parallel()
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="git"`)
 		w.WriteHeader(http.StatusUnauthorized)
@@ -73,8 +76,8 @@ func TestSyncAsksForNoPassword(t *testing.T) {
 	defer host.Close()
 	s := newUser(t).site(t)
 	require.NoError(t, os.WriteFile(s.home.Join("ask"), []byte("#!/bin/sh\ntouch \"$0.ran\"\n"), 0o755))
-	t.Setenv("GIT_ASKPASS", s.home.Join("ask"))
-	t.Setenv("SSH_ASKPASS", s.home.Join("ask"))
+	s.setenv("GIT_ASKPASS", s.home.Join("ask"))
+	s.setenv("SSH_ASKPASS", s.home.Join("ask"))
 	require.Equal(t, 2, s.run("sync", "--once", host.URL+"/o/r").ExitCode)
 	require.NoFileExists(t, s.home.Join("ask.ran"))
 }

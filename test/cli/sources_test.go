@@ -93,6 +93,7 @@ func (s site) away(path string) (back func()) {
 const stranger = ""
 
 func TestRepositoriesKeepToTheirSources(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	ann := strings.TrimSpace(u.must("token", "create", "ann"))
 	admin := u.AdminToken
@@ -292,6 +293,7 @@ func (s site) markAsFormat1(data, source string, content files) {
 }
 
 func TestUpNamesRepositoriesByTheirWholePath(t *testing.T) {
+	t.Parallel()
 	src := pushtest.Folder(t, t.TempDir(), nil)
 	pushtest.Init(t, src.Join("corp/bank/web")).Commit(files{"a": "needle 1\n"})
 	u := newUser(t, src.Path)

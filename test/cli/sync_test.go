@@ -30,6 +30,7 @@ func (u user) startSync(args ...string) (stop func()) {
 }
 
 func TestSync(t *testing.T) {
+	t.Parallel()
 	u, root := newUser(t), pushtest.Folder(t, t.TempDir(), nil)
 	api, web := pushtest.Init(t, root.Join("acme/api")), pushtest.Init(t, root.Join("acme/web"))
 	api.Commit(files{"a": "needle 1\n"})
@@ -65,8 +66,8 @@ func TestSync(t *testing.T) {
 }
 
 func TestPostReceiveHook(t *testing.T) {
+	t.Parallel()
 	u, bare, work := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api.git"), "--bare"), pushtest.Init(t, t.TempDir())
-	t.Setenv("PATH", filepath.Dir(harness.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
 	require.NoError(t, os.MkdirAll(bare.Join("hooks"), 0o755))
 	require.NoError(t, os.WriteFile(bare.Join("hooks/post-receive"), []byte(u.must("hook")), 0o755))
 	bare.Git("config", "spur.server", u.URL)
@@ -75,23 +76,24 @@ func TestPostReceiveHook(t *testing.T) {
 	bare.Git("config", "spur.tokenFile", tokenFile)
 
 	work.Commit(files{"a": "needle 1\n"})
-	work.Git("push", bare.Path, "main")
+	u.gitPush(work, bare)
 	u.awaitLines("needle", "acme/api/a:1:needle 1")
 
 	work.Git("mv", "a", "b")
 	work.Commit(nil)
-	work.Git("push", bare.Path, "main")
+	u.gitPush(work, bare)
 	u.awaitLines("needle", "acme/api/b:1:needle 1")
 
 	bare.Git("config", "spur.repo", "other/name")
 	require.NoError(t, os.Remove(bare.Join("spur-push.log")))
 	require.NoError(t, os.Mkdir(bare.Join("spur-push.log"), 0o755)) // Not even root can write that.
 	work.Commit(files{"a": "needle 2\n"})
-	work.Git("push", bare.Path, "main")
+	u.gitPush(work, bare)
 	u.awaitLines("needle path:a repo:other/name", "other/name/a:1:needle 2")
 }
 
 func TestUpGoesOnFollowingWithANewAdminToken(t *testing.T) {
+	t.Parallel()
 	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
 	repo.Commit(files{"a": "needle 1\n"})
 	u := newUser(t, repo.Path)

@@ -74,6 +74,7 @@ func (s site) awaitHolders(token, query string, want ...string) {
 }
 
 func TestTheHostsWordIsActedOn(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	admin := u.AdminToken
 

@@ -31,8 +31,10 @@ const (
 
 // up starts a cluster that takes itself to have so many cores.
 func up(t *testing.T, cores int, args ...string) *harness.Cluster {
-	t.Setenv("GOMAXPROCS", fmt.Sprint(cores))
-	return harness.Up(t, append([]string{"--nodes", "2", "--replicas", "1"}, args...)...)
+	c := harness.NewCluster(t)
+	c.Env = []string{fmt.Sprint("GOMAXPROCS=", cores)}
+	c.Start(append([]string{"--nodes", "2", "--replicas", "1"}, args...)...)
+	return c
 }
 
 func signIn(t *testing.T, admin *contract.Client, user string) *contract.Client {

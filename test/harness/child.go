@@ -32,7 +32,7 @@ func startChild(t testing.TB, name, log string, env []string, args ...string) *c
 	require.NoError(t, err)
 	defer output.Close()
 	command := exec.Command(Binary(t), args...)
-	command.Env = environment(env)
+	command.Env = Environment(env)
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = procattr.Child()
 	require.NoError(t, command.Start())
@@ -68,8 +68,8 @@ func (c *child) killGroup() {
 	<-c.exited
 }
 
-// environment is the test's own, without the variables that spur would take for flags.
-func environment(extra []string) []string {
+// Environment is the test's own, without the variables that spur would take for flags.
+func Environment(extra []string) []string {
 	isFlag := func(variable string) bool { return strings.HasPrefix(variable, "SPUR_") }
 	return append(slices.DeleteFunc(os.Environ(), isFlag), extra...)
 }
@@ -88,7 +88,7 @@ func Run(t testing.TB, token string, args ...string) Output {
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binary, args...)
-	command.Env = environment([]string{"SPUR_TOKEN=" + token})
+	command.Env = Environment([]string{"SPUR_TOKEN=" + token})
 	command.Dir = t.TempDir()
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err := command.Run()

@@ -13,11 +13,13 @@ import (
 // Workshop is a folder in which a test runs spur commands of its own making.
 type Workshop struct {
 	Dir string
+	// Env is added to the environment of its commands.
+	Env []string
 	t   testing.TB
 }
 
 // NewWorkshop returns an empty one, which ends with the test.
-func NewWorkshop(t testing.TB) Workshop { return Workshop{workDir(t), t} }
+func NewWorkshop(t testing.TB) Workshop { return Workshop{Dir: workDir(t), t: t} }
 
 // Spawned is a spur command that runs in the background.
 type Spawned struct {
@@ -30,7 +32,7 @@ type Spawned struct {
 func (w Workshop) Spawn(name string, args ...string) *Spawned {
 	w.t.Helper()
 	log := filepath.Join(w.Dir, name+".log")
-	s := &Spawned{startChild(w.t, name, log, nil, args...), w.t, log}
+	s := &Spawned{startChild(w.t, name, log, w.Env, args...), w.t, log}
 	w.t.Cleanup(s.Crash)
 	return s
 }
