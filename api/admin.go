@@ -55,9 +55,12 @@ type Status struct {
 	IndexBytes    int64       `json:"index_bytes"`
 	PendingPushes int64       `json:"pending_pushes"`
 	Lag           Lag         `json:"lag"`
+	Stale         Stale       `json:"stale,omitzero"`
 	Machines      []Machine   `json:"machines"`
 	SlowQueries   []SlowQuery `json:"slow_queries,omitempty"`
 	Log           LogStatus   `json:"log"`
+	// Syncs has the first of those that fail, or that have stale repositories.
+	Syncs []Sync `json:"syncs,omitempty"`
 	// DamagedRepos counts the repositories that have lost data, and Damaged names the first MaxDamaged.
 	DamagedRepos int64    `json:"damaged_repos"`
 	Damaged      []string `json:"damaged,omitempty"`

@@ -78,6 +78,7 @@ type CountResponse struct {
 	Snapshot       string   `json:"snapshot"`
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
+	Stale          Stale    `json:"stale,omitzero"`
 	Stats          Stats    `json:"stats"`
 }
 

@@ -246,6 +246,37 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/FormerNameList"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/syncs:
+    get:
+      operationId: listSyncs
+      summary: The newest report of each sync, sorted by name
+      security: [{admin: []}, {session: [], sessionID: []}]
+      parameters: [{name: cursor, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: A page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SyncList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/syncs/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: reportSync
+      summary: Say how recently mirrored repositories were compared with their source
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SyncReport"}}}
+      responses: &syncWritten
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SyncName"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: retireSync
+      summary: Stop expecting reports from a sync. Its repositories stay, and are no longer stale
+      security: [{admin: []}]
+      responses: *syncWritten
+
   /api/v1/teams:
     get:
       operationId: listTeams
@@ -513,6 +544,7 @@ components:
         web_urls: {type: object, additionalProperties: {$ref: "#/components/schemas/WebURL"}}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
         stats: {$ref: "#/components/schemas/Stats"}
     Result:
       type: object
@@ -552,13 +584,16 @@ components:
       type: object
       required: [total, missing]
       properties: {total: {type: integer}, missing: {type: integer}}
-    Lag:
+    Lag: &lag
       type: object
       required: [repos, max_seconds, behind]
       properties:
         repos: {type: integer}
         max_seconds: {type: number}
         behind: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Behind"}}
+    Stale:
+      <<: *lag
+      description: The readable repositories in scope whose mirrors are overdue, with the seconds since each was last checked. It is absent if there are none.
     Behind:
       type: object
       required: [repo, seconds]
@@ -630,6 +665,7 @@ components:
         snapshot: {type: string}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
         cursor: {type: string, description: Resumes an export that ended at its deadline.}
 
     By: {type: string, enum: [repo, org, language]}
@@ -663,6 +699,7 @@ components:
         snapshot: {type: string}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
         stats: {$ref: "#/components/schemas/Stats"}
     Group:
       type: object
@@ -765,6 +802,10 @@ components:
         acknowledged_commit: {type: string}
         indexed_commit: {type: string}
         lag_seconds: {type: number}
+        last_checked: {type: string, format: date-time, description: When a sync last found it in step with its source.}
+        stale: {type: boolean, description: That is longer ago than the sync allows.}
+        sync: {type: string, description: "The sync's name, for the admin."}
+        sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         version: {$ref: "#/components/schemas/Version"}
     Change:
@@ -777,6 +818,47 @@ components:
       type: object
       required: [deleted]
       properties: {deleted: {type: string, description: "The name, as the request gave it."}}
+    SyncReport:
+      type: object
+      properties:
+        source: {type: string, description: "What is mirrored, for the admin to read."}
+        stale_after_seconds: {type: number, default: 600}
+        last_checked: {type: string, format: date-time, description: The oldest successful check among the sync's repositories that aren't in failing.}
+        error: {type: string, maxLength: 400, description: A failure of the whole source.}
+        failing: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/SyncFailure"}}
+        add: {type: array, items: {type: string}, description: "Repositories that are this sync's from now on. With remove, at most 500."}
+        remove: {type: array, items: {type: string}}
+    SyncFailure:
+      type: object
+      required: [repo]
+      properties:
+        repo: {type: string, description: It needn't exist.}
+        last_checked: {type: string, format: date-time, description: "Its last successful check, if any is known."}
+        error: {type: string, maxLength: 400}
+    SyncName:
+      type: object
+      required: [name]
+      properties: {name: {type: string}}
+    Sync:
+      type: object
+      required: [name, source, stale_after_seconds, last_report, repos, stale_repos, failing_repos, failing]
+      properties:
+        name: {type: string}
+        source: {type: string}
+        stale_after_seconds: {type: number}
+        last_report: {type: string, format: date-time}
+        last_checked: {type: string, format: date-time}
+        error: {type: string}
+        repos: {type: integer}
+        stale_repos: {type: integer}
+        failing_repos: {type: integer}
+        failing: {type: array, items: {$ref: "#/components/schemas/SyncFailure"}}
+    SyncList:
+      type: object
+      required: [syncs, cursor]
+      properties:
+        syncs: {type: array, items: {$ref: "#/components/schemas/Sync"}}
+        cursor: {type: string, description: Empty on the last page.}
     FormerName:
       type: object
       required: [name, source, commit, deleted]
@@ -877,6 +959,8 @@ components:
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
         lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
+        syncs: {type: array, items: {$ref: "#/components/schemas/Sync"}, description: "The first 100 syncs that fail or have stale repositories, each with its first 5 failures."}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}
         log: {$ref: "#/components/schemas/LogStatus"}

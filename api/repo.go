@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // RepoSettings is the body of PUT /api/v1/repos/{owner/name}.
 type RepoSettings struct {
 	Public bool `json:"public"`
@@ -54,6 +56,12 @@ type Repo struct {
 	WebURL             WebURL  `json:"web_url,omitempty"`
 	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.
 	Damaged bool `json:"damaged,omitzero"`
+	// LastChecked is when a sync last found it in step with its source. Stale says that this is longer ago than the sync allows.
+	LastChecked time.Time `json:"last_checked,omitzero"`
+	Stale       bool      `json:"stale,omitzero"`
+	// Sync names that sync, and SyncError is its last failure. They are shown to the admin only.
+	Sync      string `json:"sync,omitempty"`
+	SyncError string `json:"sync_error,omitempty"`
 	// Readers, Source and Version are shown to the admin only.
 	Readers []string `json:"readers,omitempty"`
 	Source  string   `json:"source,omitempty"`

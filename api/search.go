@@ -111,6 +111,7 @@ type SearchResponse struct {
 	WebURLs map[string]WebURL `json:"web_urls,omitempty"`
 	Shards  Shards            `json:"shards"`
 	Lag     Lag               `json:"lag"`
+	Stale   Stale             `json:"stale,omitzero"`
 	Stats   Stats             `json:"stats"`
 }
 
@@ -263,6 +264,7 @@ type ExportDone struct {
 	Snapshot       string   `json:"snapshot"`
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
+	Stale          Stale    `json:"stale,omitzero"`
 	// Cursor comes with ReasonBudget, and resumes the export.
 	Cursor string `json:"cursor,omitempty"`
 }

@@ -53,6 +53,20 @@ groups:
         annotations:
           summary: "A push has waited {{ $value | humanizeDuration }} to be searchable."
           description: Answers report the lag. `spur status` names the repositories.
+      - alert: SpurSyncStale
+        expr: max(spur_stale_repos) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} mirrored repositories haven't reached their source for longer than --stale-after."
+          description: Answers say so. `spur status` names the sync and its errors. If it has ended for good, use `spur mirror retire`.
+      - alert: SpurSyncFails
+        expr: max(spur_failing_syncs) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} syncs keep failing, so new repositories may be absent, and deleted ones still found."
+          description: "`spur mirror list` has their errors."
       - alert: SpurPushesFail
         expr: sum(rate(spur_requests_total{route="POST /api/v1/push", outcome=~"unavailable|rate_limited"}[5m])) > 0.01 * sum(rate(spur_requests_total{route="POST /api/v1/push"}[5m]))
         for: 5m

@@ -10,6 +10,8 @@ tests:
       - {series: spur_shards_serving, values: 4x120}
       - {series: spur_shards_replicated, values: 4x120}
       - {series: spur_damaged_repos, values: 0x120}
+      - {series: spur_stale_repos, values: 0x30 9x2 0x87}
+      - {series: spur_failing_syncs, values: 0x30 1x15 0x74}
       - {series: 'up{job="spur", instance="restarted"}', values: 1x50 0 1x68}
       - {series: 'up{job="another"}', values: 0x120}
       - {series: 'spur_build_info{instance="a", role="shard"}', values: 1x120}
@@ -37,6 +39,8 @@ tests:
       - {series: 'etcd_server_quota_backend_bytes{instance="b"}', values: 100x120}
       - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{instance="b"}', values: 60x120}
       - {series: spur_lag_seconds, values: 0+60x120}
+      - {series: spur_stale_repos, values: 2x120}
+      - {series: spur_failing_syncs, values: 1x120}
       - {series: spur_catalog_archive_lag_seconds, values: 0+60x120}
       - {series: spur_catalog_store_shared, values: 1x120}
       - {series: spur_damaged_repos, values: 2x120}
@@ -54,6 +58,8 @@ tests:
           - {labels: '{alertname="SpurEtcdHasNoLeader"}', value: 1}
           - {labels: '{alertname="SpurEtcdFillsUp"}', value: 1}
           - {labels: '{alertname="SpurPushesLag"}', value: 1}
+          - {labels: '{alertname="SpurSyncStale"}', value: 1}
+          - {labels: '{alertname="SpurSyncFails"}', value: 1}
           - {labels: '{alertname="SpurReposDamaged"}', value: 1}
           - {labels: '{alertname="SpurStoreDamage"}', value: 1}
           - {labels: '{alertname="SpurStoreNotRepaired"}', value: 1}

@@ -76,6 +76,9 @@ func indexing(repo api.Repo) string {
 	if repo.Damaged {
 		return "damaged, and left out of all answers until a full push"
 	}
+	if trouble := mirrorTrouble(repo); trouble != "" {
+		return trouble
+	}
 	if repo.IndexedCommit == repo.AcknowledgedCommit {
 		return "up to date"
 	}

@@ -50,7 +50,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), explainCommand(), mcpCommand()}},
-		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), hookCommand()}},
+		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
 		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand()}},
 		{"Running a cluster:", roles},
 	} {

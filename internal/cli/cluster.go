@@ -65,6 +65,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 	table.row("content", content+counted)
 	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica"+counted)
 	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
+	printMirrors(table, s)
 	if s.DamagedRepos > 0 {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
 	}

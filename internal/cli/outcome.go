@@ -23,6 +23,7 @@ var words = present.Words{
 	},
 	Unknown: "partial answer: {reason}",
 	Lag:     "{lag}",
+	Stale:   "{stale}",
 	Suggest: suggest,
 }
 

@@ -22,6 +22,7 @@ var words = present.Words{
 	},
 	Unknown: "Matches may be missing: {reason}.",
 	Lag:     "Recent changes may be absent: {lag}.",
+	Stale:   "Recent changes may be absent, because {stale}.",
 	Suggest: suggest,
 }
 

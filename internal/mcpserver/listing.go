@@ -69,6 +69,8 @@ func (l listing) summary(shortened, cut bool) string {
 		state = "Last page"
 	case covered.Lag.Repos > 0:
 		state = "LAGGING answer"
+	case covered.Stale.Repos > 0:
+		state = "STALE answer"
 	case l.page.SuggestionSure:
 		state = "Literal matches only"
 	case len(covered.Reasons) > 0 || shortened || cut:

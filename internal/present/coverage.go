@@ -18,6 +18,7 @@ type Coverage struct {
 	Oversized, DamagedRepos  int
 	Shards                   api.Shards
 	Lag                      api.Lag
+	Stale                    api.Stale
 	Hint, Suggestion, Cursor string
 }
 
@@ -25,7 +26,7 @@ type Coverage struct {
 func OfPage(page *api.SearchResponse) Coverage {
 	return Coverage{
 		Reasons: page.PartialReasons, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
-		Shards: page.Shards, Lag: page.Lag, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
+		Shards: page.Shards, Lag: page.Lag, Stale: page.Stale, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
 	}
 }
 
@@ -33,7 +34,7 @@ func OfPage(page *api.SearchResponse) Coverage {
 func OfCount(count *api.CountResponse) Coverage {
 	return Coverage{
 		Reasons: count.PartialReasons, Damaged: count.Damaged, DamagedRepos: count.DamagedRepos, Oversized: count.OversizedFiles,
-		Shards: count.Shards, Lag: count.Lag, Hint: count.Hint, Suggestion: count.Suggestion,
+		Shards: count.Shards, Lag: count.Lag, Stale: count.Stale, Hint: count.Hint, Suggestion: count.Suggestion,
 	}
 }
 
@@ -41,7 +42,7 @@ func OfCount(count *api.CountResponse) Coverage {
 func OfExport(done *api.ExportDone) Coverage {
 	return Coverage{
 		Reasons: done.PartialReasons, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos, Oversized: done.OversizedFiles,
-		Shards: done.Shards, Lag: done.Lag, Hint: done.Hint, Suggestion: done.Suggestion,
+		Shards: done.Shards, Lag: done.Lag, Stale: done.Stale, Hint: done.Hint, Suggestion: done.Suggestion,
 	}
 }
 
@@ -59,12 +60,13 @@ func (c Coverage) Gaps() Coverage {
 // HasGap reports whether something in scope wasn't searched.
 func (c Coverage) HasGap() bool { return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 }
 
-// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag} and {reason}.
+// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag}, {stale} and {reason}.
 type Words struct {
 	Reasons map[string]string
 	// Unknown is for a reason of a later release.
 	Unknown string
 	Lag     string
+	Stale   string
 	Suggest func(query string) string
 }
 
@@ -80,6 +82,9 @@ func (c Coverage) Notes(words Words) []string {
 	}
 	if c.Lag.Repos > 0 {
 		notes = append(notes, c.fill(words.Lag, ""))
+	}
+	if c.Stale.Repos > 0 {
+		notes = append(notes, c.fill(words.Stale, ""))
 	}
 	if c.Hint != "" {
 		notes = append(notes, c.Hint)
@@ -105,6 +110,7 @@ func (c Coverage) fill(sentence, reason string) string {
 		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
 		"{cursor}", c.Cursor,
 		"{lag}", c.Lag.String(),
+		"{stale}", c.Stale.String(),
 		"{reason}", reason,
 	).Replace(sentence)
 }

@@ -33,6 +33,7 @@ declare namespace API {
     suggestion?: string;
     shards: { total: number; missing: number };
     lag: Lag;
+    stale?: Lag;
   }
 
   interface SearchResponse extends Coverage {
@@ -62,6 +63,7 @@ declare namespace API {
     fork: boolean;
     archived: boolean;
     damaged?: boolean;
+    stale?: boolean;
     indexed_commit: string;
   }
 
@@ -136,6 +138,8 @@ declare namespace API {
     damaged_repos: number;
     damaged?: string[];
     lag: Lag;
+    stale?: Lag;
+    syncs?: { name: string; source: string; last_report: string; repos: number; stale_repos: number; error?: string; failing: { repo: string; error?: string }[] }[];
     etcd: { address: string; state: string }[];
     needed_hosts: { host: string; reason: string }[];
     machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; shards: number; serving: number }[];

@@ -509,6 +509,8 @@ type BeginResponse struct {
 	Scoped bool     `protobuf:"varint,4,opt,name=scoped,proto3" json:"scoped,omitempty"`
 	Shards []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Lag    *Lag     `protobuf:"bytes,6,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The stale mirrors in scope, if there are any.
+	Stale *Lag `protobuf:"bytes,150,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The readable repositories that repo: terms name.
 	Named []*RepoName `protobuf:"bytes,7,rep,name=named,proto3" json:"named,omitempty"`
 	// The hash of the entry at View.content_epoch.
@@ -602,6 +604,13 @@ func (x *BeginResponse) GetShards() []uint32 {
 func (x *BeginResponse) GetLag() *Lag {
 	if x != nil {
 		return x.Lag
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetStale() *Lag {
+	if x != nil {
+		return x.Stale
 	}
 	return nil
 }
@@ -1106,9 +1115,10 @@ type GetRepoResponse struct {
 	// The newest epoch. Objects written after this read are named with it.
 	Head uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	// The hashes of the entries at epoch and at head.
-	Hash       uint64  `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
-	HeadHash   uint64  `protobuf:"fixed64,91,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
-	LagSeconds float64 `protobuf:"fixed64,5,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	Hash       uint64    `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
+	HeadHash   uint64    `protobuf:"fixed64,91,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	LagSeconds float64   `protobuf:"fixed64,5,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	Mirrored   *Mirrored `protobuf:"bytes,150,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
 	// The bytes of all accepted pushes that are not yet published, less the largest
 	// one's, so that a single force-push holds back no other push.
 	PendingBytes uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
@@ -1202,6 +1212,13 @@ func (x *GetRepoResponse) GetLagSeconds() float64 {
 		return x.LagSeconds
 	}
 	return 0
+}
+
+func (x *GetRepoResponse) GetMirrored() *Mirrored {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
 }
 
 func (x *GetRepoResponse) GetPendingBytes() uint64 {
@@ -1316,6 +1333,8 @@ type ListReposResponse struct {
 	Damaged []uint32 `protobuf:"varint,20,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	// By id, for the current rows of those that are behind.
 	LagSeconds map[uint32]float64 `protobuf:"bytes,21,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By id, for those that a sync reports on.
+	Mirrored map[uint32]*Mirrored `protobuf:"bytes,150,rep,name=mirrored,proto3" json:"mirrored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The page is full, so more may follow.
 	More          bool `protobuf:"varint,22,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1376,6 +1395,13 @@ func (x *ListReposResponse) GetDamaged() []uint32 {
 func (x *ListReposResponse) GetLagSeconds() map[uint32]float64 {
 	if x != nil {
 		return x.LagSeconds
+	}
+	return nil
+}
+
+func (x *ListReposResponse) GetMirrored() map[uint32]*Mirrored {
+	if x != nil {
+		return x.Mirrored
 	}
 	return nil
 }
@@ -1476,7 +1502,9 @@ type ListReadableResponse struct {
 	// The epoch whose names order the list.
 	NamesAt uint64 `protobuf:"varint,4,opt,name=names_at,json=namesAt,proto3" json:"names_at,omitempty"`
 	// By id, for those that are behind.
-	LagSeconds    map[uint32]float64 `protobuf:"bytes,5,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	LagSeconds map[uint32]float64 `protobuf:"bytes,5,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By id, for those that a sync reports on.
+	Mirrored      map[uint32]*Mirrored `protobuf:"bytes,150,rep,name=mirrored,proto3" json:"mirrored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1574,308 @@ func (x *ListReadableResponse) GetLagSeconds() map[uint32]float64 {
 	return nil
 }
 
+func (x *ListReadableResponse) GetMirrored() map[uint32]*Mirrored {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
+}
+
+// Mirrored is what a repository's sync has reported about it.
+type Mirrored struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sync  string                 `protobuf:"bytes,1,opt,name=sync,proto3" json:"sync,omitempty"`
+	// Zero if no successful check is known.
+	CheckedMs     int64  `protobuf:"varint,2,opt,name=checked_ms,json=checkedMs,proto3" json:"checked_ms,omitempty"`
+	Stale         bool   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mirrored) Reset() {
+	*x = Mirrored{}
+	mi := &file_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirrored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirrored) ProtoMessage() {}
+
+func (x *Mirrored) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirrored.ProtoReflect.Descriptor instead.
+func (*Mirrored) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Mirrored) GetSync() string {
+	if x != nil {
+		return x.Sync
+	}
+	return ""
+}
+
+func (x *Mirrored) GetCheckedMs() int64 {
+	if x != nil {
+		return x.CheckedMs
+	}
+	return 0
+}
+
+func (x *Mirrored) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *Mirrored) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type SyncStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sync          *Sync                  `protobuf:"bytes,1,opt,name=sync,proto3" json:"sync,omitempty"`
+	Repos         uint32                 `protobuf:"varint,2,opt,name=repos,proto3" json:"repos,omitempty"`
+	StaleRepos    uint32                 `protobuf:"varint,3,opt,name=stale_repos,json=staleRepos,proto3" json:"stale_repos,omitempty"`
+	FailingRepos  uint32                 `protobuf:"varint,4,opt,name=failing_repos,json=failingRepos,proto3" json:"failing_repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncStatus) Reset() {
+	*x = SyncStatus{}
+	mi := &file_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncStatus) ProtoMessage() {}
+
+func (x *SyncStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncStatus.ProtoReflect.Descriptor instead.
+func (*SyncStatus) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SyncStatus) GetSync() *Sync {
+	if x != nil {
+		return x.Sync
+	}
+	return nil
+}
+
+func (x *SyncStatus) GetRepos() uint32 {
+	if x != nil {
+		return x.Repos
+	}
+	return 0
+}
+
+func (x *SyncStatus) GetStaleRepos() uint32 {
+	if x != nil {
+		return x.StaleRepos
+	}
+	return 0
+}
+
+func (x *SyncStatus) GetFailingRepos() uint32 {
+	if x != nil {
+		return x.FailingRepos
+	}
+	return 0
+}
+
+type MirrorStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Stale        *Lag                   `protobuf:"bytes,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	FailingSyncs uint32                 `protobuf:"varint,2,opt,name=failing_syncs,json=failingSyncs,proto3" json:"failing_syncs,omitempty"`
+	// The first syncs that fail or have stale repositories, each with its first failures.
+	Troubled      []*SyncStatus `protobuf:"bytes,3,rep,name=troubled,proto3" json:"troubled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorStatus) Reset() {
+	*x = MirrorStatus{}
+	mi := &file_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorStatus) ProtoMessage() {}
+
+func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
+func (*MirrorStatus) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MirrorStatus) GetStale() *Lag {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
+func (x *MirrorStatus) GetFailingSyncs() uint32 {
+	if x != nil {
+		return x.FailingSyncs
+	}
+	return 0
+}
+
+func (x *MirrorStatus) GetTroubled() []*SyncStatus {
+	if x != nil {
+		return x.Troubled
+	}
+	return nil
+}
+
+type ListSyncsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSyncsRequest) Reset() {
+	*x = ListSyncsRequest{}
+	mi := &file_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSyncsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSyncsRequest) ProtoMessage() {}
+
+func (x *ListSyncsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSyncsRequest.ProtoReflect.Descriptor instead.
+func (*ListSyncsRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListSyncsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ListSyncsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Syncs         []*SyncStatus          `protobuf:"bytes,1,rep,name=syncs,proto3" json:"syncs,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSyncsResponse) Reset() {
+	*x = ListSyncsResponse{}
+	mi := &file_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSyncsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSyncsResponse) ProtoMessage() {}
+
+func (x *ListSyncsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSyncsResponse.ProtoReflect.Descriptor instead.
+func (*ListSyncsResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListSyncsResponse) GetSyncs() []*SyncStatus {
+	if x != nil {
+		return x.Syncs
+	}
+	return nil
+}
+
+func (x *ListSyncsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type GetTeamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1555,7 +1885,7 @@ type GetTeamRequest struct {
 
 func (x *GetTeamRequest) Reset() {
 	*x = GetTeamRequest{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1897,7 @@ func (x *GetTeamRequest) String() string {
 func (*GetTeamRequest) ProtoMessage() {}
 
 func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1910,7 @@ func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
 func (*GetTeamRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTeamRequest) GetName() string {
@@ -1600,7 +1930,7 @@ type GetTeamResponse struct {
 
 func (x *GetTeamResponse) Reset() {
 	*x = GetTeamResponse{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1942,7 @@ func (x *GetTeamResponse) String() string {
 func (*GetTeamResponse) ProtoMessage() {}
 
 func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1955,7 @@ func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
 func (*GetTeamResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTeamResponse) GetTeam() *SetTeam {
@@ -1647,7 +1977,7 @@ type ListFormerNamesRequest struct {
 
 func (x *ListFormerNamesRequest) Reset() {
 	*x = ListFormerNamesRequest{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1989,7 @@ func (x *ListFormerNamesRequest) String() string {
 func (*ListFormerNamesRequest) ProtoMessage() {}
 
 func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +2002,7 @@ func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListFormerNamesRequest) GetName() string {
@@ -1700,7 +2030,7 @@ type ListFormerNamesResponse struct {
 
 func (x *ListFormerNamesResponse) Reset() {
 	*x = ListFormerNamesResponse{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2042,7 @@ func (x *ListFormerNamesResponse) String() string {
 func (*ListFormerNamesResponse) ProtoMessage() {}
 
 func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2055,7 @@ func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFormerNamesResponse) GetNames() []*FormerName {
@@ -1751,7 +2081,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +2093,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2106,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -1796,7 +2126,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2138,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2151,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -1849,7 +2179,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2191,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2204,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -1902,7 +2232,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2244,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2257,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -1956,7 +2286,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2298,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2311,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -2017,7 +2347,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2359,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2372,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -2070,7 +2400,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2412,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2425,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -2125,7 +2455,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2467,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2480,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -2184,7 +2514,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2526,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2539,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -2233,7 +2563,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2575,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2588,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -2300,7 +2630,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2642,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2655,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -2351,7 +2681,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2693,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2706,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Scrubber) GetName() string {
@@ -2401,7 +2731,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2743,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2756,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -2496,7 +2826,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2838,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2851,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -2631,7 +2961,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2973,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2986,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ObjectName) GetName() string {
@@ -2674,7 +3004,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +3016,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +3029,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -2721,7 +3051,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +3063,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +3076,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -2810,7 +3140,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3152,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3165,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -2870,7 +3200,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3212,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3225,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2922,7 +3252,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3264,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3277,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2968,7 +3298,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3310,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3323,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -3022,7 +3352,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3364,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3377,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -3079,7 +3409,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3421,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3434,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -3165,7 +3495,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3507,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3520,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -3279,7 +3609,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3621,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3634,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -3354,7 +3684,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3696,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3709,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -3413,7 +3743,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3755,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3768,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -3466,6 +3796,7 @@ type ClusterStatus struct {
 	IndexBytes    uint64        `protobuf:"varint,13,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	PendingPushes uint64        `protobuf:"varint,14,opt,name=pending_pushes,json=pendingPushes,proto3" json:"pending_pushes,omitempty"`
 	Lag           *Lag          `protobuf:"bytes,15,opt,name=lag,proto3" json:"lag,omitempty"`
+	Mirrors       *MirrorStatus `protobuf:"bytes,150,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	Nodes         []*NodeStatus `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// How many repositories are damaged, and the first of their names.
 	DamagedRepos uint64   `protobuf:"varint,30,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
@@ -3484,7 +3815,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3827,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3840,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -3617,6 +3948,13 @@ func (x *ClusterStatus) GetLag() *Lag {
 	return nil
 }
 
+func (x *ClusterStatus) GetMirrors() *MirrorStatus {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetNodes() []*NodeStatus {
 	if x != nil {
 		return x.Nodes
@@ -3689,7 +4027,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +4039,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +4052,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -3756,7 +4094,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +4106,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +4119,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -3809,7 +4147,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +4159,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +4172,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{53}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -3871,7 +4209,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4221,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4234,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3942,7 +4280,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4292,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4305,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -4009,7 +4347,8 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\"\x1e\n" +
+	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\x1a\n" +
+	"sync.proto\"\x1e\n" +
 	"\bRunBytes\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
 	"\x05Empty\"p\n" +
@@ -4038,7 +4377,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
-	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xa4\x04\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xc6\x04\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -4046,7 +4385,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x16\n" +
 	"\x06scoped\x18\x04 \x01(\bR\x06scoped\x12\x16\n" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12\x1b\n" +
-	"\x03lag\x18\x06 \x01(\v2\t.spur.LagR\x03lag\x12$\n" +
+	"\x03lag\x18\x06 \x01(\v2\t.spur.LagR\x03lag\x12 \n" +
+	"\x05stale\x18\x96\x01 \x01(\v2\t.spur.LagR\x05stale\x12$\n" +
 	"\x05named\x18\a \x03(\v2\x0e.spur.RepoNameR\x05named\x12!\n" +
 	"\fcontent_hash\x18x \x01(\x06R\vcontentHash\x12\x12\n" +
 	"\x04head\x18\b \x01(\x04R\x04head\x12\x1b\n" +
@@ -4092,7 +4432,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xcd\x03\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xfa\x03\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -4102,7 +4442,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04hash\x18Z \x01(\x06R\x04hash\x12\x1b\n" +
 	"\thead_hash\x18[ \x01(\x06R\bheadHash\x12\x1f\n" +
 	"\vlag_seconds\x18\x05 \x01(\x01R\n" +
-	"lagSeconds\x12#\n" +
+	"lagSeconds\x12+\n" +
+	"\bmirrored\x18\x96\x01 \x01(\v2\x0e.spur.MirroredR\bmirrored\x12#\n" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
 	"\rpending_repos\x18P \x01(\rR\fpendingRepos\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
@@ -4112,24 +4453,28 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x82\x02\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x93\x03\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\adamaged\x18\x14 \x03(\rR\adamaged\x12H\n" +
 	"\vlag_seconds\x18\x15 \x03(\v2'.spur.ListReposResponse.LagSecondsEntryR\n" +
-	"lagSeconds\x12\x12\n" +
+	"lagSeconds\x12B\n" +
+	"\bmirrored\x18\x96\x01 \x03(\v2%.spur.ListReposResponse.MirroredEntryR\bmirrored\x12\x12\n" +
 	"\x04more\x18\x16 \x01(\bR\x04more\x1a=\n" +
 	"\x0fLagSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +
+	"\rMirroredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x13ListReadableRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
-	"\bnames_at\x18\x05 \x01(\x04R\anamesAt\"\x8d\x02\n" +
+	"\bnames_at\x18\x05 \x01(\x04R\anamesAt\"\xa1\x03\n" +
 	"\x14ListReadableResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x18\n" +
@@ -4137,10 +4482,37 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\fR\x04last\x12\x19\n" +
 	"\bnames_at\x18\x04 \x01(\x04R\anamesAt\x12K\n" +
 	"\vlag_seconds\x18\x05 \x03(\v2*.spur.ListReadableResponse.LagSecondsEntryR\n" +
-	"lagSeconds\x1a=\n" +
+	"lagSeconds\x12E\n" +
+	"\bmirrored\x18\x96\x01 \x03(\v2(.spur.ListReadableResponse.MirroredEntryR\bmirrored\x1a=\n" +
 	"\x0fLagSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"$\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +
+	"\rMirroredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"i\n" +
+	"\bMirrored\x12\x12\n" +
+	"\x04sync\x18\x01 \x01(\tR\x04sync\x12\x1d\n" +
+	"\n" +
+	"checked_ms\x18\x02 \x01(\x03R\tcheckedMs\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x88\x01\n" +
+	"\n" +
+	"SyncStatus\x12\x1e\n" +
+	"\x04sync\x18\x01 \x01(\v2\n" +
+	".spur.SyncR\x04sync\x12\x14\n" +
+	"\x05repos\x18\x02 \x01(\rR\x05repos\x12\x1f\n" +
+	"\vstale_repos\x18\x03 \x01(\rR\n" +
+	"staleRepos\x12#\n" +
+	"\rfailing_repos\x18\x04 \x01(\rR\ffailingRepos\"\x82\x01\n" +
+	"\fMirrorStatus\x12\x1f\n" +
+	"\x05stale\x18\x01 \x01(\v2\t.spur.LagR\x05stale\x12#\n" +
+	"\rfailing_syncs\x18\x02 \x01(\rR\ffailingSyncs\x12,\n" +
+	"\btroubled\x18\x03 \x03(\v2\x10.spur.SyncStatusR\btroubled\"(\n" +
+	"\x10ListSyncsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\"O\n" +
+	"\x11ListSyncsResponse\x12&\n" +
+	"\x05syncs\x18\x01 \x03(\v2\x10.spur.SyncStatusR\x05syncs\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"$\n" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
@@ -4292,7 +4664,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xec\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9b\x06\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4312,7 +4684,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vindex_bytes\x18\r \x01(\x04R\n" +
 	"indexBytes\x12%\n" +
 	"\x0epending_pushes\x18\x0e \x01(\x04R\rpendingPushes\x12\x1b\n" +
-	"\x03lag\x18\x0f \x01(\v2\t.spur.LagR\x03lag\x12&\n" +
+	"\x03lag\x18\x0f \x01(\v2\t.spur.LagR\x03lag\x12-\n" +
+	"\amirrors\x18\x96\x01 \x01(\v2\x12.spur.MirrorStatusR\amirrors\x12&\n" +
 	"\x05nodes\x18\x10 \x03(\v2\x10.spur.NodeStatusR\x05nodes\x12#\n" +
 	"\rdamaged_repos\x18\x1e \x01(\x04R\fdamagedRepos\x12\x18\n" +
 	"\adamaged\x18\x1f \x03(\tR\adamaged\x12\x1a\n" +
@@ -4356,7 +4729,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06STAGED\x10\x00\x12\r\n" +
 	"\tUNDER_WAY\x10\x01\x12\v\n" +
 	"\aFAILING\x10\x02\x12\x11\n" +
-	"\rLACKS_CONTENT\x10\x032\xef\v\n" +
+	"\rLACKS_CONTENT\x10\x032\xad\f\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -4365,7 +4738,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fListReadable\x12\x19.spur.ListReadableRequest\x1a\x1a.spur.ListReadableResponse\x126\n" +
 	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x12<\n" +
 	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12N\n" +
-	"\x0fListFormerNames\x12\x1c.spur.ListFormerNamesRequest\x1a\x1d.spur.ListFormerNamesResponse\x12?\n" +
+	"\x0fListFormerNames\x12\x1c.spur.ListFormerNamesRequest\x1a\x1d.spur.ListFormerNamesResponse\x12<\n" +
+	"\tListSyncs\x12\x16.spur.ListSyncsRequest\x1a\x17.spur.ListSyncsResponse\x12?\n" +
 	"\n" +
 	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x129\n" +
 	"\bIdentify\x12\x15.spur.IdentifyRequest\x1a\x16.spur.IdentifyResponse\x120\n" +
@@ -4410,7 +4784,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(*RunBytes)(nil),                // 1: spur.RunBytes
@@ -4432,177 +4806,198 @@ var file_cluster_proto_goTypes = []any{
 	(*ListReposResponse)(nil),       // 17: spur.ListReposResponse
 	(*ListReadableRequest)(nil),     // 18: spur.ListReadableRequest
 	(*ListReadableResponse)(nil),    // 19: spur.ListReadableResponse
-	(*GetTeamRequest)(nil),          // 20: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 21: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 22: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 23: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 24: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 25: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 26: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 27: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 28: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 29: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 30: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 31: spur.PinRequest
-	(*GetMapRequest)(nil),           // 32: spur.GetMapRequest
-	(*Map)(nil),                     // 33: spur.Map
-	(*RepairTreeRequest)(nil),       // 34: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 35: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 36: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 37: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 38: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 39: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 40: spur.AccessPage
-	(*PastWord)(nil),                // 41: spur.PastWord
-	(*FollowRequest)(nil),           // 42: spur.FollowRequest
-	(*Updates)(nil),                 // 43: spur.Updates
-	(*Reports)(nil),                 // 44: spur.Reports
-	(*Feeders)(nil),                 // 45: spur.Feeders
-	(*NodeReport)(nil),              // 46: spur.NodeReport
-	(*ReplicaReport)(nil),           // 47: spur.ReplicaReport
-	(*Assignment)(nil),              // 48: spur.Assignment
-	(*SlicesRequest)(nil),           // 49: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 50: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 51: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 52: spur.PaceRequest
-	(*PaceResponse)(nil),            // 53: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 54: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 55: spur.EtcdMember
-	(*NodeStatus)(nil),              // 56: spur.NodeStatus
-	nil,                             // 57: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 58: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 59: spur.ReplicaReport.PushesEntry
-	nil,                             // 60: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                 // 61: spur.Cluster
-	(*View)(nil),                    // 62: spur.View
-	(*Repo)(nil),                    // 63: spur.Repo
-	(*BundleRef)(nil),               // 64: spur.BundleRef
-	(*StoreMarker)(nil),             // 65: spur.StoreMarker
-	(*SetTeam)(nil),                 // 66: spur.SetTeam
-	(*FormerName)(nil),              // 67: spur.FormerName
-	(*AddToken)(nil),                // 68: spur.AddToken
-	(*Node)(nil),                    // 69: spur.Node
-	(*Placement)(nil),               // 70: spur.Placement
-	(*LostPush)(nil),                // 71: spur.LostPush
-	(*Checkpoint)(nil),              // 72: spur.Checkpoint
-	(*Renewal)(nil),                 // 73: spur.Renewal
-	(*Update)(nil),                  // 74: spur.Update
-	(*Command)(nil),                 // 75: spur.Command
-	(*Run)(nil),                     // 76: spur.Run
-	(*Result)(nil),                  // 77: spur.Result
-	(*Commit)(nil),                  // 78: spur.Commit
+	(*Mirrored)(nil),                // 20: spur.Mirrored
+	(*SyncStatus)(nil),              // 21: spur.SyncStatus
+	(*MirrorStatus)(nil),            // 22: spur.MirrorStatus
+	(*ListSyncsRequest)(nil),        // 23: spur.ListSyncsRequest
+	(*ListSyncsResponse)(nil),       // 24: spur.ListSyncsResponse
+	(*GetTeamRequest)(nil),          // 25: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 26: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 27: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 28: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 29: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 30: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 31: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 32: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 33: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 34: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 35: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 36: spur.PinRequest
+	(*GetMapRequest)(nil),           // 37: spur.GetMapRequest
+	(*Map)(nil),                     // 38: spur.Map
+	(*RepairTreeRequest)(nil),       // 39: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 40: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 41: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 42: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 43: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 44: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 45: spur.AccessPage
+	(*PastWord)(nil),                // 46: spur.PastWord
+	(*FollowRequest)(nil),           // 47: spur.FollowRequest
+	(*Updates)(nil),                 // 48: spur.Updates
+	(*Reports)(nil),                 // 49: spur.Reports
+	(*Feeders)(nil),                 // 50: spur.Feeders
+	(*NodeReport)(nil),              // 51: spur.NodeReport
+	(*ReplicaReport)(nil),           // 52: spur.ReplicaReport
+	(*Assignment)(nil),              // 53: spur.Assignment
+	(*SlicesRequest)(nil),           // 54: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 55: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 56: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 57: spur.PaceRequest
+	(*PaceResponse)(nil),            // 58: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 59: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 60: spur.EtcdMember
+	(*NodeStatus)(nil),              // 61: spur.NodeStatus
+	nil,                             // 62: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 63: spur.ListReposResponse.MirroredEntry
+	nil,                             // 64: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 65: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 66: spur.ReplicaReport.PushesEntry
+	nil,                             // 67: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                 // 68: spur.Cluster
+	(*View)(nil),                    // 69: spur.View
+	(*Repo)(nil),                    // 70: spur.Repo
+	(*BundleRef)(nil),               // 71: spur.BundleRef
+	(*StoreMarker)(nil),             // 72: spur.StoreMarker
+	(*Sync)(nil),                    // 73: spur.Sync
+	(*SetTeam)(nil),                 // 74: spur.SetTeam
+	(*FormerName)(nil),              // 75: spur.FormerName
+	(*AddToken)(nil),                // 76: spur.AddToken
+	(*Node)(nil),                    // 77: spur.Node
+	(*Placement)(nil),               // 78: spur.Placement
+	(*LostPush)(nil),                // 79: spur.LostPush
+	(*Checkpoint)(nil),              // 80: spur.Checkpoint
+	(*Renewal)(nil),                 // 81: spur.Renewal
+	(*Update)(nil),                  // 82: spur.Update
+	(*Command)(nil),                 // 83: spur.Command
+	(*Run)(nil),                     // 84: spur.Run
+	(*Result)(nil),                  // 85: spur.Result
+	(*Commit)(nil),                  // 86: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	6,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	3,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	61, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	62, // 3: spur.BeginResponse.view:type_name -> spur.View
+	68, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	69, // 3: spur.BeginResponse.view:type_name -> spur.View
 	9,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
-	11, // 5: spur.BeginResponse.named:type_name -> spur.RepoName
-	10, // 6: spur.Lag.behind:type_name -> spur.Behind
-	11, // 7: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	3,  // 8: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	61, // 9: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	63, // 10: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	64, // 11: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	65, // 12: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	63, // 13: spur.ListReposResponse.repos:type_name -> spur.Repo
-	57, // 14: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	3,  // 15: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	63, // 16: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	58, // 17: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	66, // 18: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	67, // 19: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	68, // 20: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	29, // 21: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	61, // 22: spur.Map.cluster:type_name -> spur.Cluster
-	69, // 23: spur.Map.nodes:type_name -> spur.Node
-	70, // 24: spur.Map.placements:type_name -> spur.Placement
-	71, // 25: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	72, // 26: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	73, // 27: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	65, // 28: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	41, // 29: spur.AccessPage.history:type_name -> spur.PastWord
-	74, // 30: spur.Updates.list:type_name -> spur.Update
-	46, // 31: spur.Reports.list:type_name -> spur.NodeReport
-	69, // 32: spur.NodeReport.node:type_name -> spur.Node
-	47, // 33: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	59, // 34: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	71, // 35: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	61, // 36: spur.Assignment.cluster:type_name -> spur.Cluster
-	64, // 37: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	60, // 38: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	61, // 39: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	9,  // 40: spur.ClusterStatus.lag:type_name -> spur.Lag
-	56, // 41: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	55, // 42: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	69, // 43: spur.NodeStatus.node:type_name -> spur.Node
-	0,  // 44: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	7,  // 45: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	12, // 46: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	14, // 47: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	16, // 48: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	18, // 49: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	20, // 50: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	24, // 51: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	22, // 52: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26, // 53: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	4,  // 54: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	28, // 55: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	32, // 56: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	36, // 57: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	39, // 58: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	42, // 59: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	2,  // 60: spur.Catalog.Health:input_type -> spur.Empty
-	75, // 61: spur.Catalog.Submit:input_type -> spur.Command
-	28, // 62: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	31, // 63: spur.Catalog.Pin:input_type -> spur.PinRequest
-	44, // 64: spur.Catalog.Report:input_type -> spur.Reports
-	2,  // 65: spur.Catalog.Status:input_type -> spur.Empty
-	52, // 66: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	34, // 67: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	35, // 68: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	38, // 69: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	75, // 70: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	31, // 71: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	28, // 72: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	49, // 73: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	76, // 74: spur.Trees.ReadRun:input_type -> spur.Run
-	8,  // 75: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	13, // 76: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	15, // 77: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	17, // 78: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	19, // 79: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	21, // 80: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	25, // 81: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	23, // 82: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27, // 83: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	5,  // 84: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	2,  // 85: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	33, // 86: spur.Catalog.GetMap:output_type -> spur.Map
-	37, // 87: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	40, // 88: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	43, // 89: spur.Catalog.Follow:output_type -> spur.Updates
-	54, // 90: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	77, // 91: spur.Catalog.Submit:output_type -> spur.Result
-	30, // 92: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	2,  // 93: spur.Catalog.Pin:output_type -> spur.Empty
-	45, // 94: spur.Catalog.Report:output_type -> spur.Feeders
-	51, // 95: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	53, // 96: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	78, // 97: spur.Catalog.RepairTree:output_type -> spur.Commit
-	35, // 98: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	2,  // 99: spur.Catalog.FindObject:output_type -> spur.Empty
-	77, // 100: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	2,  // 101: spur.Catalog.RelayPin:output_type -> spur.Empty
-	30, // 102: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	50, // 103: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	1,  // 104: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	75, // [75:105] is the sub-list for method output_type
-	45, // [45:75] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	9,  // 5: spur.BeginResponse.stale:type_name -> spur.Lag
+	11, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
+	10, // 7: spur.Lag.behind:type_name -> spur.Behind
+	11, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	3,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	68, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	70, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	20, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	71, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	72, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	70, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	62, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	63, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	3,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	70, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	64, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	65, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	73, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	9,  // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
+	21, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	21, // 25: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	74, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	75, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	76, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	34, // 29: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	68, // 30: spur.Map.cluster:type_name -> spur.Cluster
+	77, // 31: spur.Map.nodes:type_name -> spur.Node
+	78, // 32: spur.Map.placements:type_name -> spur.Placement
+	79, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	80, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	81, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	72, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	46, // 37: spur.AccessPage.history:type_name -> spur.PastWord
+	82, // 38: spur.Updates.list:type_name -> spur.Update
+	51, // 39: spur.Reports.list:type_name -> spur.NodeReport
+	77, // 40: spur.NodeReport.node:type_name -> spur.Node
+	52, // 41: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	66, // 42: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	79, // 43: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	68, // 44: spur.Assignment.cluster:type_name -> spur.Cluster
+	71, // 45: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	67, // 46: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	68, // 47: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	9,  // 48: spur.ClusterStatus.lag:type_name -> spur.Lag
+	22, // 49: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	61, // 50: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	60, // 51: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	77, // 52: spur.NodeStatus.node:type_name -> spur.Node
+	20, // 53: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	20, // 54: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 55: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	7,  // 56: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	12, // 57: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	14, // 58: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	16, // 59: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	18, // 60: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	25, // 61: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	29, // 62: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	27, // 63: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	23, // 64: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	31, // 65: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	4,  // 66: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	33, // 67: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	37, // 68: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	41, // 69: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	44, // 70: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	47, // 71: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	2,  // 72: spur.Catalog.Health:input_type -> spur.Empty
+	83, // 73: spur.Catalog.Submit:input_type -> spur.Command
+	33, // 74: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	36, // 75: spur.Catalog.Pin:input_type -> spur.PinRequest
+	49, // 76: spur.Catalog.Report:input_type -> spur.Reports
+	2,  // 77: spur.Catalog.Status:input_type -> spur.Empty
+	57, // 78: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	39, // 79: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	40, // 80: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	43, // 81: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	83, // 82: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	36, // 83: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	33, // 84: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	54, // 85: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	84, // 86: spur.Trees.ReadRun:input_type -> spur.Run
+	8,  // 87: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	13, // 88: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	15, // 89: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	17, // 90: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	19, // 91: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	26, // 92: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	30, // 93: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	28, // 94: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	24, // 95: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	32, // 96: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	5,  // 97: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	2,  // 98: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	38, // 99: spur.Catalog.GetMap:output_type -> spur.Map
+	42, // 100: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	45, // 101: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	48, // 102: spur.Catalog.Follow:output_type -> spur.Updates
+	59, // 103: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	85, // 104: spur.Catalog.Submit:output_type -> spur.Result
+	35, // 105: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	2,  // 106: spur.Catalog.Pin:output_type -> spur.Empty
+	50, // 107: spur.Catalog.Report:output_type -> spur.Feeders
+	56, // 108: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	58, // 109: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	86, // 110: spur.Catalog.RepairTree:output_type -> spur.Commit
+	40, // 111: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	2,  // 112: spur.Catalog.FindObject:output_type -> spur.Empty
+	85, // 113: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	2,  // 114: spur.Catalog.RelayPin:output_type -> spur.Empty
+	35, // 115: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	55, // 116: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	1,  // 117: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	87, // [87:118] is the sub-list for method output_type
+	56, // [56:87] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -4612,14 +5007,15 @@ func file_cluster_proto_init() {
 	}
 	file_log_proto_init()
 	file_search_proto_init()
-	file_cluster_proto_msgTypes[28].OneofWrappers = []any{}
+	file_sync_proto_init()
+	file_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

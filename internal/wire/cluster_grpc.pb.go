@@ -29,6 +29,7 @@ const (
 	Catalog_GetTeam_FullMethodName         = "/spur.Catalog/GetTeam"
 	Catalog_ListTeams_FullMethodName       = "/spur.Catalog/ListTeams"
 	Catalog_ListFormerNames_FullMethodName = "/spur.Catalog/ListFormerNames"
+	Catalog_ListSyncs_FullMethodName       = "/spur.Catalog/ListSyncs"
 	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
 	Catalog_Identify_FullMethodName        = "/spur.Catalog/Identify"
 	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
@@ -66,6 +67,7 @@ type CatalogClient interface {
 	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
 	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
 	ListFormerNames(ctx context.Context, in *ListFormerNamesRequest, opts ...grpc.CallOption) (*ListFormerNamesResponse, error)
+	ListSyncs(ctx context.Context, in *ListSyncsRequest, opts ...grpc.CallOption) (*ListSyncsResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
@@ -180,6 +182,16 @@ func (c *catalogClient) ListFormerNames(ctx context.Context, in *ListFormerNames
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListFormerNamesResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListFormerNames_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListSyncs(ctx context.Context, in *ListSyncsRequest, opts ...grpc.CallOption) (*ListSyncsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSyncsResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListSyncs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -419,6 +431,7 @@ type CatalogServer interface {
 	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
 	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
 	ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error)
+	ListSyncs(context.Context, *ListSyncsRequest) (*ListSyncsResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
@@ -482,6 +495,9 @@ func (UnimplementedCatalogServer) ListTeams(context.Context, *ListTeamsRequest) 
 }
 func (UnimplementedCatalogServer) ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListFormerNames not implemented")
+}
+func (UnimplementedCatalogServer) ListSyncs(context.Context, *ListSyncsRequest) (*ListSyncsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSyncs not implemented")
 }
 func (UnimplementedCatalogServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -704,6 +720,24 @@ func _Catalog_ListFormerNames_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListFormerNames(ctx, req.(*ListFormerNamesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListSyncs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSyncsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListSyncs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListSyncs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListSyncs(ctx, req.(*ListSyncsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1092,6 +1126,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListFormerNames",
 			Handler:    _Catalog_ListFormerNames_Handler,
+		},
+		{
+			MethodName: "ListSyncs",
+			Handler:    _Catalog_ListSyncs_Handler,
 		},
 		{
 			MethodName: "ListTokens",

@@ -733,6 +733,8 @@ type Command struct {
 	//	*Command_MarkShardRepos
 	//	*Command_ForgetGarbage
 	//	*Command_ReportLostEntry
+	//	*Command_ReportSync
+	//	*Command_RetireSync
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -931,6 +933,24 @@ func (x *Command) GetReportLostEntry() *ReportLostEntry {
 	return nil
 }
 
+func (x *Command) GetReportSync() *ReportSync {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportSync); ok {
+			return x.ReportSync
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireSync() *RetireSync {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RetireSync); ok {
+			return x.RetireSync
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1044,6 +1064,14 @@ type Command_ReportLostEntry struct {
 	ReportLostEntry *ReportLostEntry `protobuf:"bytes,121,opt,name=report_lost_entry,json=reportLostEntry,proto3,oneof"`
 }
 
+type Command_ReportSync struct {
+	ReportSync *ReportSync `protobuf:"bytes,150,opt,name=report_sync,json=reportSync,proto3,oneof"`
+}
+
+type Command_RetireSync struct {
+	RetireSync *RetireSync `protobuf:"bytes,151,opt,name=retire_sync,json=retireSync,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1073,6 +1101,10 @@ func (*Command_MarkShardRepos) isCommand_Kind() {}
 func (*Command_ForgetGarbage) isCommand_Kind() {}
 
 func (*Command_ReportLostEntry) isCommand_Kind() {}
+
+func (*Command_ReportSync) isCommand_Kind() {}
+
+func (*Command_RetireSync) isCommand_Kind() {}
 
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
@@ -5108,7 +5140,8 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xee\x06\n" +
+	"\tlog.proto\x12\x04spur\x1a\n" +
+	"sync.proto\"\xee\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5184,7 +5217,7 @@ const file_log_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x06R\n" +
-	"generation\"\xc4\b\n" +
+	"generation\"\xb0\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -5205,7 +5238,11 @@ const file_log_proto_rawDesc = "" +
 	"\x11renew_checkpoints\x18\x14 \x01(\v2\x16.spur.RenewCheckpointsH\x00R\x10renewCheckpoints\x12@\n" +
 	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12<\n" +
 	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12C\n" +
-	"\x11report_lost_entry\x18y \x01(\v2\x15.spur.ReportLostEntryH\x00R\x0freportLostEntry\x12'\n" +
+	"\x11report_lost_entry\x18y \x01(\v2\x15.spur.ReportLostEntryH\x00R\x0freportLostEntry\x124\n" +
+	"\vreport_sync\x18\x96\x01 \x01(\v2\x10.spur.ReportSyncH\x00R\n" +
+	"reportSync\x124\n" +
+	"\vretire_sync\x18\x97\x01 \x01(\v2\x10.spur.RetireSyncH\x00R\n" +
+	"retireSync\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -5655,6 +5692,8 @@ var file_log_proto_goTypes = []any{
 	(*Slice)(nil),            // 52: spur.Slice
 	(*Op)(nil),               // 53: spur.Op
 	(*Blob)(nil),             // 54: spur.Blob
+	(*ReportSync)(nil),       // 55: spur.ReportSync
+	(*RetireSync)(nil),       // 56: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -5682,36 +5721,38 @@ var file_log_proto_depIdxs = []int32{
 	37, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	33, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	32, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	8,  // 25: spur.Command.precondition:type_name -> spur.Precondition
-	11, // 26: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 27: spur.Result.awaited:type_name -> spur.AwaitedPush
-	13, // 28: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 29: spur.Roster.draft:type_name -> spur.RosterDraft
-	24, // 30: spur.Accept.commit:type_name -> spur.Commit
-	26, // 31: spur.Accept.bundles:type_name -> spur.BundleRef
-	25, // 32: spur.Commit.tree:type_name -> spur.Run
-	25, // 33: spur.MoveTree.tree:type_name -> spur.Run
-	29, // 34: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	28, // 35: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	28, // 36: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	24, // 37: spur.Repo.acknowledged:type_name -> spur.Commit
-	24, // 38: spur.Repo.indexed:type_name -> spur.Commit
-	26, // 39: spur.Push.bundles:type_name -> spur.BundleRef
-	46, // 40: spur.PushRow.push:type_name -> spur.Push
-	24, // 41: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 42: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 43: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 44: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	51, // 45: spur.Update.lists:type_name -> spur.ListOwner
-	50, // 46: spur.Update.access:type_name -> spur.AccessChange
-	46, // 47: spur.Update.accepted:type_name -> spur.Push
-	53, // 48: spur.Slice.ops:type_name -> spur.Op
-	54, // 49: spur.Slice.blobs:type_name -> spur.Blob
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	55, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
+	56, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
+	8,  // 27: spur.Command.precondition:type_name -> spur.Precondition
+	11, // 28: spur.Result.refusal:type_name -> spur.Refusal
+	10, // 29: spur.Result.awaited:type_name -> spur.AwaitedPush
+	13, // 30: spur.SetRepo.readers:type_name -> spur.Readers
+	19, // 31: spur.Roster.draft:type_name -> spur.RosterDraft
+	24, // 32: spur.Accept.commit:type_name -> spur.Commit
+	26, // 33: spur.Accept.bundles:type_name -> spur.BundleRef
+	25, // 34: spur.Commit.tree:type_name -> spur.Run
+	25, // 35: spur.MoveTree.tree:type_name -> spur.Run
+	29, // 36: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	28, // 37: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	28, // 38: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	24, // 39: spur.Repo.acknowledged:type_name -> spur.Commit
+	24, // 40: spur.Repo.indexed:type_name -> spur.Commit
+	26, // 41: spur.Push.bundles:type_name -> spur.BundleRef
+	46, // 42: spur.PushRow.push:type_name -> spur.Push
+	24, // 43: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 44: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 45: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 46: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	51, // 47: spur.Update.lists:type_name -> spur.ListOwner
+	50, // 48: spur.Update.access:type_name -> spur.AccessChange
+	46, // 49: spur.Update.accepted:type_name -> spur.Push
+	53, // 50: spur.Slice.ops:type_name -> spur.Op
+	54, // 51: spur.Slice.blobs:type_name -> spur.Blob
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5719,6 +5760,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_sync_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_log_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_SetRepo)(nil),
@@ -5736,6 +5778,8 @@ func file_log_proto_init() {
 		(*Command_MarkShardRepos)(nil),
 		(*Command_ForgetGarbage)(nil),
 		(*Command_ReportLostEntry)(nil),
+		(*Command_ReportSync)(nil),
+		(*Command_RetireSync)(nil),
 	}
 	file_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_log_proto_msgTypes[31].OneofWrappers = []any{}

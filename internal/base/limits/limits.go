@@ -38,6 +38,8 @@ const (
 	GrantWaitTime = 10 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
+	// Syncs bounds the reports that the catalog looks through for each search.
+	Syncs = 10_000
 )
 
 // Pushes.

@@ -38,6 +38,7 @@ type Catalog interface {
 	verify.Catalog
 	ListReadable(context.Context, *wire.ListReadableRequest) (*wire.ListReadableResponse, error)
 	ListFormerNames(context.Context, *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error)
+	ListSyncs(context.Context, *wire.ListSyncsRequest) (*wire.ListSyncsResponse, error)
 	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
 	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
 	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
@@ -153,6 +154,9 @@ var routes = []route{
 	{"PATCH /api/v1/repos/{name...}", pushers, brief, (*Server).patchRepo},
 	{"DELETE /api/v1/repos/{name...}", adminToken, brief, (*Server).deleteRepo},
 	{"GET /api/v1/former-names", pushers, listing, (*Server).listFormerNames},
+	{"GET /api/v1/syncs", adminReader, listing, (*Server).listSyncs},
+	{"PUT /api/v1/syncs/{name...}", adminToken, brief, (*Server).putSync},
+	{"DELETE /api/v1/syncs/{name...}", adminToken, brief, (*Server).retireSync},
 	{"GET /api/v1/teams", adminReader, listing, (*Server).listTeams},
 	{"GET /api/v1/teams/{name...}", adminReader, wholeTeam, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, brief, (*Server).putTeam},

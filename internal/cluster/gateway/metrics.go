@@ -93,6 +93,8 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."): func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },
 	gauge("spur_lagging_repos", "Repositories over 10 seconds behind."):         func(s *wire.ClusterStatus) float64 { return float64(s.Lag.GetRepos()) },
 	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):     func(s *wire.ClusterStatus) float64 { return searcher.Lag(s.Lag).MaxSeconds },
+	gauge("spur_stale_repos", "Mirrors that are overdue for a check."):          func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetStale().GetRepos()) },
+	gauge("spur_failing_syncs", "Syncs whose last report has a failure."):       func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetFailingSyncs()) },
 }
 
 func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name, help, nil, nil) }

@@ -62,6 +62,7 @@ func (s *Server) getRepo(c *call) error {
 	}
 	repo := describe(found.Repo, c.caller)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
+	describeMirror(&repo, found.Mirrored, session.Admin)
 	if len(session.Push) > 0 {
 		repo.Readers = nil
 	}
@@ -87,12 +88,14 @@ type repoPage interface {
 	GetRepos() []*wire.Repo
 	GetDamaged() []uint32
 	GetLagSeconds() map[uint32]float64
+	GetMirrored() map[uint32]*wire.Mirrored
 }
 
 func describeAll(page repoPage, caller *wire.Credentials) (repos []api.Repo) {
 	for _, row := range page.GetRepos() {
 		repo := describe(row, caller)
 		repo.LagSeconds, repo.Damaged = page.GetLagSeconds()[row.Id], slices.Contains(page.GetDamaged(), row.Id)
+		describeMirror(&repo, page.GetMirrored()[row.Id], caller.Admin)
 		repos = append(repos, repo)
 	}
 	return repos

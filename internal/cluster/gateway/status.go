@@ -55,6 +55,7 @@ func (s *Server) status(c *call) error {
 		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
+		Stale: api.Stale(searcher.Lag(now.Mirrors.GetStale())), Syncs: describeSyncs(now.Mirrors.GetTroubled()),
 		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
 		Etcd: found.etcd, Catalogs: found.catalogs, NeededHosts: found.neededHosts(now.Nodes, shards),
 		Log: api.LogStatus{

@@ -78,7 +78,7 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, p.cutLines}, reason{api.ReasonLocations, p.cutLocations})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
-	resp.DamagedRepos = closing.DamagedRepos
+	resp.DamagedRepos, resp.Stale = closing.DamagedRepos, closing.Stale
 	return resp, nil
 }
 
@@ -95,6 +95,7 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		Snapshot: FormatSnapshot(j.begin.Snapshot()),
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
+		Stale:    api.Stale(Lag(j.begin.Stale)),
 	}
 	reasons = append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},

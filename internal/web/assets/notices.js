@@ -70,7 +70,7 @@ export const gapsOf = ({ partial_reasons: reasons }) => (reasons ?? []).filter((
  * @param {() => unknown} again
  */
 export function coverageNotices(answer, job, again) {
-  const { shards, hint, suggestion, oversized_files: oversized = 0, lag } = answer;
+  const { shards, hint, suggestion, oversized_files: oversized = 0, lag, stale } = answer;
   const gaps = gapsOf(answer);
   const stopped = gaps.includes("budget");
   const unknown = gaps.filter((reason) => !wordedReasons.includes(reason));
@@ -85,6 +85,7 @@ export function coverageNotices(answer, job, again) {
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
     oversized > 0 && notice("info", `${count(oversized, "file is", "files are")} too large to search`, "A file over 100 MiB is found by its path only, and symbol: finds only the first 262,144 definitions of a file."),
     lag.repos > 0 && lagNotice(lag),
+    !!stale && staleNotice(stale),
   ];
 }
 
@@ -112,4 +113,11 @@ function lagNotice({ repos, behind }) {
   const names = behind.map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
   return notice("info", `Recent pushes to ${count(repos, "repository", "repositories")} aren't searchable yet`,
     `Results come from an earlier commit of ${someOf(names, repos)}.`);
+}
+
+/** @param {API.Lag} stale */
+export function staleNotice({ repos, behind }) {
+  const names = behind.map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
+  return notice("warning", `${count(repos, "mirror is", "mirrors are")} stale`,
+    `Spur hasn't reached the source of ${someOf(names, repos)}, so newer commits may be missing. An admin can see why in the status.`);
 }

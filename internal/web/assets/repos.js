@@ -27,7 +27,7 @@ export async function reposView({ params, session, signal }) {
 
 /** @param {API.Repo} repo */
 function repoRow(repo) {
-  const tags = [!repo.public && "private", repo.fork && "fork", repo.archived && "archived", !repo.indexed_commit && "not indexed", repo.damaged && "damaged"];
+  const tags = [!repo.public && "private", repo.fork && "fork", repo.archived && "archived", !repo.indexed_commit && "not indexed", repo.damaged && "damaged", repo.stale && "stale"];
   return h("li", {}, h("a", { class: "stop folder", href: treeURL({ repo: repo.name, bytes: "" }) }, repo.name,
     ...tags.map((tag) => tag && h("span", { class: "tag" }, tag))));
 }

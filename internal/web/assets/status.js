@@ -2,7 +2,7 @@
 import { call } from "./api.js";
 import { button, count, duration, h, milliseconds, size } from "./dom.js";
 import { retryView, searchURL, treeURL } from "./links.js";
-import { damageNotice, notice } from "./notices.js";
+import { damageNotice, notice, staleNotice } from "./notices.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 
@@ -20,6 +20,7 @@ export async function statusView({ signal }) {
     partly &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
+    !!status.stale && staleNotice(status.stale),
     status.backup_stale && notice("warning", "No backup has succeeded for over a day", `The newest is from ${status.last_backup}.`),
     h("dl", { class: "tiles" },
       tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
@@ -32,8 +33,12 @@ export async function statusView({ signal }) {
     table("The log", "No member of etcd is known.", ["Member of etcd", "State"],
       status.etcd.map((member) => [h("code", {}, member.address), member.state.replace("_", " ")])),
     table("Hosts that must not be stopped", "Any one host may be stopped.", ["Host", "Why"], status.needed_hosts.map(({ host, reason }) => [host, reason])),
-    table("Lag", "Every repository is up to date.", ["Repository", "Behind by"],
+    table("Lag", "No push has waited for over 10 s.", ["Repository", "Behind by"],
       lag.behind.map(({ repo, seconds }) => [h("a", { href: treeURL({ repo, bytes: "" }) }, repo), duration(seconds)])),
+    !!status.syncs && table("Syncs in trouble", "", ["Sync", "Source", "Stale", "Last report", "Errors"],
+      status.syncs.map((sync) => [h("code", {}, sync.name), sync.source, `${number(sync.stale_repos)} of ${number(sync.repos)}`,
+        new Date(sync.last_report).toLocaleString("en"),
+        h("div", {}, sync.error, ...sync.failing.map(({ repo, error }) => h("div", {}, `${repo}: ${error ?? "its check is overdue"}`)))])),
     table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took", "Caller", "Work", "Slowest process"],
       (status.slow_queries ?? []).map(({ query, took_ms, caller, work }) =>
         [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms), caller, milliseconds(work.total_ms),

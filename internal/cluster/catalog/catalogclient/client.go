@@ -144,6 +144,11 @@ func (c *Client) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.G
 	return read(ctx, c, wire.CatalogClient.GetTeam, req)
 }
 
+// ListSyncs reads a page of the syncs' reports.
+func (c *Client) ListSyncs(ctx context.Context, req *wire.ListSyncsRequest) (*wire.ListSyncsResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListSyncs, req)
+}
+
 // ListFormerNames reads a page of the names that repositories have lost.
 func (c *Client) ListFormerNames(ctx context.Context, req *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error) {
 	return read(ctx, c, wire.CatalogClient.ListFormerNames, req)

@@ -171,6 +171,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
 	}
 	status.Reindexing = meta.KindsFrom == 0 || meta.KindsFrom > meta.Visible
+	status.Mirrors = v.Mirrors(now)
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {

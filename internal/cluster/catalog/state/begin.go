@@ -81,7 +81,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if shards := s.shards(q.Root); shards != nil {
 		resp.Scoped, resp.Shards = true, shards.ToArray()
 	}
-	resp.Named, resp.Absent, resp.Lag = s.named(), s.absent(), s.lag(at)
+	resp.Named, resp.Absent, resp.Lag, resp.Stale = s.named(), s.absent(), s.lag(at), s.stale(at)
 	return resp, nil
 }
 

@@ -164,7 +164,7 @@ func (s *scope) damagedSince(head uint64) ([]byte, error) {
 
 // ranks reports whether a repository's files count for the order of the search's results.
 func (s *scope) ranks(repo uint32) bool {
-	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && (!s.hasNames || s.namesAllow(repo))
+	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && (!s.hasNames || s.namesAllow(repo, s.ownerOf(repo)))
 }
 
 // mayHaveChanged reports whether shards may lack some of a damaged repository as it was at the snapshot. They don't if all that it lost was published later.

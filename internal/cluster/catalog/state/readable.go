@@ -48,6 +48,7 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 		}
 	}
 	resp.LagSeconds = list.visible.setWatermarks(resp.Repos, at)
+	resp.Mirrored = v.mirrors.describe(resp.Repos, at)
 	resp.Damaged = v.damagedAmong(resp.Repos, v.meta.Visible)
 	return resp, nil
 }

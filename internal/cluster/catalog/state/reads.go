@@ -41,6 +41,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		resp.KeptBundles = v.keptBundles(repo.Id)
 	}
 	resp.LagSeconds = s.setWatermarks([]*wire.Repo{repo}, at)[repo.Id]
+	resp.Mirrored = v.mirrors.describe([]*wire.Repo{repo}, at)[repo.Id]
 	return resp, nil
 }
 
@@ -98,6 +99,7 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 	resp.Damaged = v.damagedAmong(resp.Repos, epoch)
 	if req.Snapshot == 0 {
 		resp.LagSeconds = v.newScope(caller{admin: true}, epoch, v.meta.Epoch).setWatermarks(resp.Repos, at)
+		resp.Mirrored = v.mirrors.describe(resp.Repos, at)
 	}
 	return resp, nil
 }

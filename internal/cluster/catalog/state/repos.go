@@ -161,6 +161,7 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 	}
 	t.dropPending(repo)
 	t.endDamage(repo.Id)
+	t.leaveSync(repo.Id)
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
 	t.setWord(repo, 0)
 	t.setVersion(nameKey(repo.Name), nil)

@@ -57,6 +57,8 @@ const (
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'
 	tableSession    = 'I'
+	tableSync       = 'y'
+	tableSyncOf     = 'i'
 	// Chores that fall due at the snapshot horizon, the membership horizon, and the log floor.
 	tableAtMembershipHorizon = 'E'
 	tableAtHorizon           = 'q'

@@ -42,6 +42,7 @@ type State struct {
 	damaged atomic.Bool
 	table   *access.Table
 	lists   *listCache
+	mirrors *mirrors
 	newest  atomic.Pointer[edition]
 
 	// open is held for reading by all who use the database.
@@ -57,6 +58,7 @@ type State struct {
 // is whole, it fails: with ErrDamaged if the fault is in the files themselves.
 func Open(fs vfs.FS, dir string) (*State, error) {
 	s := &State{fs: fs, table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
+	s.mirrors = newMirrors(s.table)
 	var err error
 	if s.db, err = openPebble(dir, s.options()); err != nil {
 		return nil, err
@@ -102,6 +104,7 @@ func (s *State) load() error {
 		return err
 	}
 	s.loadAccess(r, meta)
+	s.loadMirrors(r)
 	s.loadFloors(r)
 	s.loadPushes(r)
 	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), damage: r.loadDamage(), changesAfter: meta.Epoch}
@@ -185,6 +188,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 		return nil, errors.Join(ErrDamaged, err)
 	}
 	s.table.Apply(t.update)
+	s.mirrors.apply(t.mirrorEdits, t.update.Access)
 	s.lists.apply(entry.Epoch, t.listEdits)
 	s.issue(t.moment)
 	return results, nil

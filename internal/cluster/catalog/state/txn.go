@@ -22,6 +22,8 @@ type txn struct {
 	when      time.Time
 	update    *wire.Update
 	listEdits map[string][]listEdit
+	// mirrorEdits are for State.mirrors, once the entry is stored.
+	mirrorEdits []mirrorEdit
 	// chores counts the entry's chores. queued holds those that are yet to be stored, by table.
 	chores uint32
 	queued map[byte][]byte
@@ -46,7 +48,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()
 	return &txn{
-		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists},
+		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists, mirrors: s.mirrors},
 		queued: map[byte][]byte{},
 		before: before,
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
@@ -151,6 +153,10 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		t.forgetGarbage(kind.ForgetGarbage)
 	case *wire.Command_ReportLostEntry:
 		t.reportLostEntry(kind.ReportLostEntry)
+	case *wire.Command_ReportSync:
+		return t.reportSync(kind.ReportSync)
+	case *wire.Command_RetireSync:
+		return t.retireSync(kind.RetireSync)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:

@@ -83,9 +83,10 @@ func (s *State) acquire() *edition {
 type View struct {
 	moment
 	rows
-	// These two may be ahead of it. In a txn they are those of the epoch before.
-	table *access.Table
-	lists *listCache
+	// These three may be ahead of it. In a txn they are those of the epoch before.
+	table   *access.Table
+	lists   *listCache
+	mirrors *mirrors
 	// memo is shared by the readers of an edition. A txn has none.
 	memo *lagMemo
 }
@@ -112,7 +113,7 @@ func (s *State) Read(f func(*View) error) error {
 	}
 	e := s.acquire()
 	defer e.release()
-	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, memo: &e.memo}
+	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, mirrors: s.mirrors, memo: &e.memo}
 	err := f(v)
 	if v.err != nil {
 		s.damaged.Store(true)

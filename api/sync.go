@@ -1,0 +1,85 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// DefaultStaleAfter is for a report that gives no StaleAfterSeconds.
+	DefaultStaleAfter = 10 * time.Minute
+	// MaxSyncList bounds a SyncReport's Failing, and its Add and Remove together.
+	MaxSyncList = 500
+	// MaxSyncErrorBytes bounds each of its errors.
+	MaxSyncErrorBytes = 400
+)
+
+// SyncReport is the body of PUT /api/v1/syncs/{name}, by which a program that mirrors repositories says how
+// recently it has compared them with their source. If it stops reporting, they become stale.
+type SyncReport struct {
+	// Source says what is mirrored, for the admin.
+	Source            string  `json:"source,omitempty"`
+	StaleAfterSeconds float64 `json:"stale_after_seconds,omitzero"`
+	// LastChecked is the oldest successful check among the sync's repositories that aren't in Failing. It is zero if that isn't known.
+	LastChecked time.Time `json:"last_checked,omitzero"`
+	// Error is a failure of the whole source, such as an organisation that can't be listed.
+	Error   string        `json:"error,omitempty"`
+	Failing []SyncFailure `json:"failing,omitempty"`
+	// Add and Remove change the set of the sync's repositories, which lasts from one report to the next. A repository has at most one sync.
+	Add    []string `json:"add,omitempty"`
+	Remove []string `json:"remove,omitempty"`
+}
+
+// SyncFailure is a repository whose last check failed, or is overdue. It may never have reached the server.
+type SyncFailure struct {
+	Repo string `json:"repo"`
+	// LastChecked is its last successful check, or zero if none is known.
+	LastChecked time.Time `json:"last_checked,omitzero"`
+	Error       string    `json:"error,omitempty"`
+}
+
+// SyncName is the answer of PUT and DELETE /api/v1/syncs/{name}.
+type SyncName struct {
+	Name string `json:"name"`
+}
+
+// Sync is a sync's newest report, and what follows from it now.
+type Sync struct {
+	Name              string    `json:"name"`
+	Source            string    `json:"source"`
+	StaleAfterSeconds float64   `json:"stale_after_seconds"`
+	LastReport        time.Time `json:"last_report"`
+	LastChecked       time.Time `json:"last_checked,omitzero"`
+	Error             string    `json:"error,omitempty"`
+	Repos             int       `json:"repos"`
+	StaleRepos        int       `json:"stale_repos"`
+	// FailingRepos counts the report's failures. In the status, Failing has only the first few.
+	FailingRepos int           `json:"failing_repos"`
+	Failing      []SyncFailure `json:"failing"`
+}
+
+// SyncList is the answer of GET /api/v1/syncs[?cursor=].
+type SyncList struct {
+	Syncs []Sync `json:"syncs"`
+	// Cursor is empty on the last page.
+	Cursor string `json:"cursor"`
+}
+
+// Stale counts the mirrored repositories that haven't been compared with their source for longer than their sync allows.
+// Its seconds count from the last successful check.
+type Stale Lag
+
+// IsZero reports that no repository is stale.
+func (s Stale) IsZero() bool { return s.Repos == 0 }
+
+// String says in one line which mirrors are stale.
+func (s Stale) String() string {
+	age := time.Duration(s.MaxSeconds) * time.Second
+	switch {
+	case len(s.Behind) == 0:
+		return "no mirror is stale"
+	case s.Repos == 1:
+		return fmt.Sprintf("the mirror of %s is stale: it hasn't reached its source for %s", s.Behind[0].Repo, age)
+	}
+	return fmt.Sprintf("the mirrors of %d repositories are stale: they haven't reached their sources for up to %s (%s)", s.Repos, age, s.Behind[0].Repo)
+}
