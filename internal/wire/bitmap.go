@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/RoaringBitmap/roaring/v2"
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/spur-search/spur/internal/base/sharding"
+)
 
 // EncodeBitmap returns the bytes of a field that holds a Roaring bitmap.
 // It may change b's representation, so b must not be shared.
@@ -20,6 +23,15 @@ func DecodeBitmap(raw []byte) (*roaring.Bitmap, error) {
 		return b, nil
 	}
 	return b, b.UnmarshalBinary(raw)
+}
+
+// ShardsIn returns those of a span's shards that the push touches.
+func (p *Push) ShardsIn(span sharding.Span) (*roaring.Bitmap, error) {
+	sliced, err := DecodeBitmap(p.Shards)
+	if err != nil {
+		return roaring.New(), err
+	}
+	return span.Overlapping(sliced), nil
 }
 
 // AcceptedShards decodes the shards of each accepted push.

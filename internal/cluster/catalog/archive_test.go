@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -189,7 +190,7 @@ func TestABundleOutlivesCheckpointsThatTheArchiveLacks(t *testing.T) {
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.report()
 		newest := c.checkpointShard(c.checkpointShard(""))
-		begin, builder := c.begin(admin, 0), bundle.NewBuilder(1)
+		begin, builder := c.begin(admin, 0), bundle.NewBuilder(sharding.Even(1))
 		builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
 		data, ref := builder.Encode()
 		var err error

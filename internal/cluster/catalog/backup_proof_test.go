@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -28,7 +29,7 @@ import (
 
 // pushBundle accepts a push of one file to shard 0, and returns the name of its bundle.
 func (c *cluster) pushBundle(repo string) string {
-	begin, builder := c.begin(admin, 0), bundle.NewBuilder(1)
+	begin, builder := c.begin(admin, 0), bundle.NewBuilder(sharding.Even(1))
 	builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
 	data, ref := builder.Encode()
 	name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
@@ -352,7 +353,7 @@ func TestARestoreFromS3KeepsWhatIsGoodOfABadBundle(t *testing.T) {
 func TestABadSliceThatNoShardNeedsStopsNoBackupFromS3(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		builder := bundle.NewBuilder(4)
+		builder := bundle.NewBuilder(sharding.Even(4))
 		for _, id := range [][]byte{make([]byte, len(blob.ID{})), bytes.Repeat([]byte{0xff}, len(blob.ID{}))} { // The first shard's, and the last's.
 			builder.AddOp(&wire.Op{Blob: id, Path: []byte("a")})
 		}

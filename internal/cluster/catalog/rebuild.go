@@ -161,7 +161,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 		return nil, err
 	}
 	j.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
-	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo), at)
+	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo).In(at.Cluster.Serving().Span), at)
 	if err != nil {
 		return nil, err
 	}

@@ -305,9 +305,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 		return err
 	}
 	if why.Shards == nil {
-		for shard := range s.state.Meta().Cluster.GetShards() {
-			why.Shards = append(why.Shards, shard)
-		}
+		why.Shards = s.state.Meta().Cluster.Live().List()
 	}
 	err = s.askForCheckpoints(ctx, why)
 	s.dealtWith[name] = err == nil

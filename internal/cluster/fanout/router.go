@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -22,7 +23,7 @@ const (
 type Router struct {
 	Spread
 	pool   *rpc.Pool
-	routes atomic.Pointer[[]*Route] // by shard
+	routes atomic.Pointer[sharding.Table[*Route]]
 	// peers keeps what is known of each one's health from one map to the next.
 	peers map[peerKey]*Peer
 }
@@ -35,13 +36,7 @@ func NewRouter(pool *rpc.Pool) *Router {
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
 	r.Hedge = nodeHedge
-	r.Route = func(shard uint32) *Route {
-		routes := *r.routes.Load()
-		if int(shard) >= len(routes) {
-			return nil
-		}
-		return routes[shard]
-	}
+	r.Route = func(shard uint32) *Route { return r.routes.Load().At(shard) }
 	return r
 }
 
@@ -61,17 +56,18 @@ func (r *Router) Adopt(m *wire.Map) {
 	}
 	Introduce(slices.Collect(maps.Values(peers)))
 	replicas := topology.Replicas(m)
-	routes := make([]*Route, len(replicas))
-	for shard, nodes := range replicas {
+	routes := sharding.NewTable[*Route](replicas.Span())
+	for shard, nodes := range replicas.All() {
 		switch {
 		case len(nodes) == 0:
-		case shard > 0 && slices.Equal(nodes, replicas[shard-1]):
-			routes[shard] = routes[shard-1]
+		case slices.Equal(nodes, replicas.At(shard-1)):
+			routes.Set(shard, routes.At(shard-1))
 		default:
-			routes[shard] = &Route{}
+			route := &Route{}
 			for _, node := range nodes {
-				routes[shard].Peers = append(routes[shard].Peers, peers[peerKey{node.Name, node.Address}])
+				route.Peers = append(route.Peers, peers[peerKey{node.Name, node.Address}])
 			}
+			routes.Set(shard, route)
 		}
 	}
 	r.peers = peers

@@ -29,17 +29,17 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 	routes := *known
 	wants := map[*Peer][]*wire.Want{}
 	var anyBlob blob.ID
-	for shard, route := range routes {
+	for shard, route := range routes.All() {
 		if route == nil {
 			continue
 		}
 		for _, peer := range route.Peers {
 			if !peer.Down.Load() {
-				wants[peer] = append(wants[peer], &wire.Want{Shard: uint32(shard), Blob: anyBlob[:]})
+				wants[peer] = append(wants[peer], &wire.Want{Shard: shard, Blob: anyBlob[:]})
 			}
 		}
 	}
-	shards := make([]Holders, len(routes))
+	shards := make([]Holders, routes.Len())
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for peer, asked := range wants {
@@ -49,7 +49,7 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, want := range asked {
-				holders := &shards[want.Shard]
+				holders := &shards[routes.Span().Index(want.Shard)]
 				if slices.Contains(resp.GetAnswered(), want.Shard) {
 					holders.Answering = append(holders.Answering, peer.address)
 				} else {

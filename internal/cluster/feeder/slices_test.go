@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -47,7 +48,7 @@ func (s ticks) Send(tick *wire.Tick) error {
 func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, entries = 8, 100
-		store, builder, paths := &countingStore{Store: memstore.New()}, bundle.NewBuilder(shards), map[uint32]string{}
+		store, builder, paths := &countingStore{Store: memstore.New()}, bundle.NewBuilder(sharding.Even(shards)), map[uint32]string{}
 		for i := 0; len(paths) < shards; i++ {
 			path := []byte{byte(i)}
 			if id := blob.Oversized(path); paths[id.Shard(shards)] == "" {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -35,7 +36,7 @@ func (s sameStore) Get(ctx context.Context, _ string, offset, length int64) ([]b
 
 // randomBundle has files that don't compress. It also returns a shard that it touches.
 func randomBundle(shards uint32, files, size int) (data []byte, ref *wire.BundleRef, shard uint32) {
-	builder := bundle.NewBuilder(shards)
+	builder := bundle.NewBuilder(sharding.Even(shards))
 	for i := range files {
 		content := make([]byte, size)
 		_, _ = rand.Read(content)

@@ -82,7 +82,7 @@ type clusterCollector struct{ catalog Catalog }
 var catalogUp = gauge("spur_catalog_up", "1 if the catalog's leader answered this scrape.")
 
 var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
-	gauge("spur_shards", "Shards in the cluster."):                              func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.GetShards()) },
+	gauge("spur_shards", "Shards in the cluster."):                              func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Serving().Len()) },
 	gauge("spur_shards_serving", "Shards with a replica that is caught up."):    func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
 	gauge("spur_shards_replicated", "Shards with all their replicas serving."):  func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
 	gauge("spur_repos", "Repositories."):                                        func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },

@@ -51,7 +51,7 @@ func (s *Server) status(c *call) error {
 	shards := s.cfg.Survey(c.r.Context(), point)
 	status := api.Status{
 		Version: release.Version(),
-		Shards:  api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
+		Shards:  api.ShardStatus{Total: now.Cluster.Serving().Len(), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
 		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
@@ -129,7 +129,7 @@ func (s *Server) checkReady() error {
 	case wasReady:
 		return nil
 	}
-	total := begun.Cluster.GetShards()
+	total := uint32(begun.Cluster.Serving().Len())
 	serving := s.serving(ctx, begun)
 	if serving < total && (serving == 0 || time.Since(s.started) < startGrace) {
 		return api.Errorf(api.CodeUnavailable, "Wait, or check the shard processes.", "%d of %d shards are serving", serving, total)

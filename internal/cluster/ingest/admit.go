@@ -247,5 +247,5 @@ func (p *push) nextChunk(ctx context.Context, lines *lineReader, finishParsing f
 }
 
 func backlogged(state *wire.GetRepoResponse) bool {
-	return state.PendingBytes > max(minBacklog, uint64(state.Cluster.GetShards())*backlogPerShard)
+	return state.PendingBytes > max(minBacklog, uint64(state.Cluster.Serving().Len())*backlogPerShard)
 }

@@ -10,7 +10,7 @@ import (
 
 func (p *push) occupy(e tree.Entry) {
 	if e.Path != nil && !e.Deleted {
-		p.occupied.Add(e.Blob.Shard(p.before.Cluster.GetShards()))
+		p.occupied.Add(p.before.Cluster.Slicing().ShardOf(e.Blob))
 	}
 }
 
@@ -19,5 +19,5 @@ func (p *push) fewerShards() []byte {
 	if !p.old.sweep {
 		return nil
 	}
-	return state.FewerShards(p.before.Repo, &p.occupied)
+	return state.FewerShards(p.before.Repo, p.before.Cluster.Slicing(), &p.occupied)
 }

@@ -108,7 +108,7 @@ func (o *output) remove(old tree.Entry) error {
 
 func (o *output) builder() *bundle.Builder {
 	if o.open.bundle == nil {
-		o.open.bundle = bundle.NewBuilder(o.open.before.Cluster.GetShards())
+		o.open.bundle = bundle.NewBuilder(o.open.before.Cluster.Slicing())
 	}
 	return o.open.bundle
 }

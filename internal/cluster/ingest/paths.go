@@ -3,21 +3,22 @@ package ingest
 import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
 // pathWeight keeps a push's paths within what shards can hold. They stage each path whole in memory,
 // however well it packs, and all the paths of one content lie on one shard.
 type pathWeight struct {
-	shards uint32
+	layout sharding.Layout
 	// added is the bytes of the paths that each shard gains.
 	added map[uint32]int
 	// sent is the overlength of the push's files, and replaced that of the stored ones at its paths.
 	sent, replaced uint64
 }
 
-func newPathWeight(shards uint32) *pathWeight {
-	return &pathWeight{shards: shards, added: map[uint32]int{}}
+func newPathWeight(layout sharding.Layout) *pathWeight {
+	return &pathWeight{layout: layout, added: map[uint32]int{}}
 }
 
 // overlength is how far a path goes past those of ordinary files.
@@ -32,7 +33,7 @@ func (w *pathWeight) add(f file) error {
 	if f.unchanged {
 		return nil
 	}
-	shard := f.Blob.Shard(w.shards)
+	shard := w.layout.ShardOf(f.Blob)
 	w.added[shard] += len(f.Path)
 	if w.added[shard] > limits.ShardPathBytes {
 		return api.Errorf(api.CodeTooLarge, splitHint, "the push has over %d MiB of paths for one shard", limits.ShardPathBytes>>20)

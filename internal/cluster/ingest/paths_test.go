@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -41,7 +42,7 @@ func TestARepositorysLongPathsAreBoundedOverAllItsPushes(t *testing.T) {
 func TestAPushBringsBoundedPathsToEachShard(t *testing.T) {
 	const files = limits.ShardPathBytes / limits.OrdinaryPathBytes
 	f := file{Entry: tree.Entry{Path: make([]byte, limits.OrdinaryPathBytes)}}
-	weight := newPathWeight(2)
+	weight := newPathWeight(sharding.Even(2))
 	for _, f.Blob = range []blob.ID{{}, blob.Empty} {
 		for range files {
 			require.NoError(t, weight.add(f))

@@ -77,7 +77,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(sender, before.Point()),
-		paths:      newPathWeight(before.Cluster.GetShards()),
+		paths:      newPathWeight(before.Cluster.Slicing()),
 	}
 	p.references.damaged = before.Damaged
 	if err := limits.CheckSource(header.Source); err != nil {

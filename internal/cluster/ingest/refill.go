@@ -171,7 +171,7 @@ func (r *refill) locate(ctx context.Context, files []tree.Entry) error {
 func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.ID, each func(file tree.Entry, content []byte) error) error {
 	left, onShard := map[blob.ID]bool{}, map[uint32]bool{}
 	for _, id := range ids {
-		left[id], onShard[id.Shard(r.at.Cluster.GetShards())] = true, true
+		left[id], onShard[r.at.Cluster.Slicing().ShardOf(id)] = true, true
 	}
 	data, err := r.kept.read(ctx, ref)
 	if err != nil {

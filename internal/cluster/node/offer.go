@@ -96,7 +96,7 @@ func (f *feed) formerShards() *roaring.Bitmap {
 		entries, _ := os.ReadDir(folder) // What can't be listed can't be lent either.
 		for _, entry := range entries {
 			number, ok := shardOfFolder(entry.Name())
-			if ok && number < assignment.Cluster.GetShards() && !slices.Contains(assignment.Shards, number) {
+			if ok && assignment.Cluster.Live().Has(number) && !slices.Contains(assignment.Shards, number) {
 				shards.Add(number)
 			}
 		}
@@ -110,10 +110,10 @@ func (f *feed) offerNeeded(ctx context.Context, shards *roaring.Bitmap) (failure
 	if err != nil {
 		return err
 	}
-	total, batches := f.assignment.Load().Cluster.GetShards(), map[uint32][][]byte{}
+	serving, batches := f.assignment.Load().Cluster.Serving(), map[uint32][][]byte{}
 	for id, err := range f.neededBlobs(ctx, log.Damaged, shards) {
 		failure = cmp.Or(failure, err)
-		number := id.Shard(total)
+		number := serving.ShardOf(id)
 		if err != nil || !shards.Contains(number) {
 			continue
 		}

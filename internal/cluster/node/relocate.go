@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -35,9 +36,9 @@ type relocation struct {
 	*host
 	from  *wire.Checkpoint
 	trees *tree.Store
-	// newest is the snapshot of the last page of repositories, and shards the cluster's count.
-	newest uint64
-	shards uint32
+	// newest is the snapshot of the last page of repositories, and serving its shards.
+	newest  uint64
+	serving sharding.Layout
 
 	mu    sync.Mutex
 	files *shard.Relocator
@@ -78,7 +79,7 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 			return last, false, reads.Wait()
 		}
 		last = repo.Id
-		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).Contains(r.number) {
+		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).In(r.serving.Span).Contains(r.number) {
 			reads.Go(func() error { return r.readTree(ctx, repo, list.Epoch) })
 		}
 	}
@@ -94,7 +95,7 @@ func (r *relocation) listPinned(ctx context.Context, after uint32) (*wire.ListRe
 	if at.Epoch < r.from.Epoch {
 		return nil, fmt.Errorf("searches are at epoch %d, which doesn't follow the checkpoint's %d", at.Epoch, r.from.Epoch)
 	}
-	r.newest, r.shards = max(r.newest, at.Epoch), at.Cluster.GetShards()
+	r.newest, r.serving = max(r.newest, at.Epoch), at.Cluster.Serving()
 	if err := r.feed.advanced.Until(ctx, func() bool { return r.feed.table.Epoch() >= at.Epoch }); err != nil {
 		return nil, err
 	}
@@ -143,7 +144,7 @@ func (r *relocation) addFiles(ctx context.Context, repo *wire.Repo, epoch uint64
 		if unread != nil {
 			return unread, nil
 		}
-		if file.Blob.Shard(r.shards) != r.number {
+		if r.serving.ShardOf(file.Blob) != r.number {
 			continue
 		}
 		r.mu.Lock()

@@ -61,7 +61,7 @@ func (r *replica) stageNamed(push *wire.Push) error {
 		if unread != nil {
 			return r.goOnWithoutTree(ctx, push, repo, unread)
 		}
-		if file.Oversized || file.Blob.Shard(at.Cluster.GetShards()) != r.number {
+		if file.Oversized || at.Cluster.Serving().ShardOf(file.Blob) != r.number {
 			continue
 		}
 		ops = append(ops, &wire.Op{Blob: slices.Clone(file.Blob[:]), Path: slices.Clone(file.Path), Attributes: uint64(file.Attributes)})

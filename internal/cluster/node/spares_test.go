@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
@@ -47,7 +48,7 @@ func newTestHost(t *testing.T) *host {
 
 // stageByID has a new replica stage a push that only names some content.
 func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
-	named := bundle.NewBuilder(1)
+	named := bundle.NewBuilder(sharding.Even(1))
 	ops, _ := addOf(content)
 	named.AddOp(ops[0])
 	data, ref := named.Encode()

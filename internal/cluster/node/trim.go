@@ -24,7 +24,7 @@ import (
 // trimRescued trims what was rescued of each shard, also of those that have moved, until ctx ends.
 func (f *feed) trimRescued(ctx context.Context) {
 	for wait.Sleep(ctx, jitter(f.CheckpointEvery)) {
-		for number := range f.assignment.Load().GetCluster().GetShards() {
+		for number := range f.assignment.Load().GetCluster().Live().All() {
 			folder := aside.Rescued(f.shardDir(number))
 			if _, err := os.Lstat(folder); err != nil {
 				continue
@@ -71,7 +71,7 @@ func (f *feed) neededBlobs(ctx context.Context, encodedDamaged []byte, shards *r
 				yield(blob.ID{}, err)
 				return
 			}
-			if !state.ShardsOf(repo).Intersects(shards) {
+			if !state.ShardsOf(repo).In(f.assignment.Load().GetCluster().Live()).Intersects(shards) {
 				continue
 			}
 			for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {

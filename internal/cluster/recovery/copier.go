@@ -235,7 +235,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 			return err
 		})
 	}
-	for shard := range v.Meta().Cluster.Shards {
+	for shard := range v.Meta().Cluster.Live().All() {
 		c.noteUnstored(v, shard)
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)

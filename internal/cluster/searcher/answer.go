@@ -93,7 +93,7 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 	done := &api.ExportDone{
 		Done: true, OversizedFiles: j.gaps.oversized, Damaged: j.begin.Damaged, DamagedRepos: int(j.begin.DamagedRepos),
 		Snapshot: FormatSnapshot(j.begin.Snapshot()),
-		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
+		Shards:   api.Shards{Total: j.begin.Cluster.Serving().Len(), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
 		Stale:    api.Stale(Lag(j.begin.Stale)),
 	}

@@ -89,7 +89,7 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	if err != nil || missing.Validate() != nil {
 		return errCursor("is malformed")
 	}
-	if !missing.IsEmpty() && missing.Maximum() >= j.begin.Cluster.Shards {
+	if !j.begin.Cluster.Serving().HasAll(missing) {
 		return errCursor("is malformed")
 	}
 	j.gaps.missing = roaring.Or(j.gaps.missing, missing)

@@ -112,8 +112,9 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 // drainAll works through the runs of shards. They go by number, so that they are the same for every request.
 func (e *export) drainAll(ctx context.Context) error {
 	var runs [exportRuns][]uint32
+	serving := e.begin.Cluster.Serving()
 	for _, shard := range e.shards {
-		run := shard / (e.begin.Cluster.Shards/exportRuns + 1)
+		run := serving.Index(shard) / (serving.Len()/exportRuns + 1)
 		if !e.gaps.missing.Contains(shard) {
 			runs[run] = append(runs[run], shard)
 		}

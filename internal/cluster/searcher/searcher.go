@@ -113,7 +113,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
 	j.gaps.missing = roaring.New()
 	if !begin.Scoped {
-		j.shards = allShards(begin.Cluster)
+		j.shards = begin.Cluster.Serving().List()
 	}
 	return j, nil
 }
@@ -125,14 +125,6 @@ func catalogContext(ctx context.Context, due *time.Time) (context.Context, conte
 		limit = CatalogTime(time.Until(*due))
 	}
 	return context.WithTimeout(ctx, limit)
-}
-
-func allShards(cluster *wire.Cluster) []uint32 {
-	shards := make([]uint32, cluster.Shards)
-	for i := range shards {
-		shards[i] = uint32(i)
-	}
-	return shards
 }
 
 // lose counts shards as missing, and asks them no more.
@@ -168,7 +160,7 @@ func (j *job) report(found *fanout.Found) {
 	cluster := j.begin.Cluster
 	coresPerReplica := cores / float64(len(found.Answered))
 	j.Queue.Report(admit.Load{
-		Cores:     coresPerReplica * float64(cluster.Shards*cluster.Replicas),
+		Cores:     coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
 	})
 }
@@ -181,7 +173,7 @@ func median(waits []time.Duration) time.Duration {
 }
 
 func (j *job) want(id []byte) *wire.Want {
-	return &wire.Want{Shard: blob.ID(id).Shard(j.begin.Cluster.Shards), Blob: id}
+	return &wire.Want{Shard: j.begin.Cluster.Serving().ShardOf(blob.ID(id)), Blob: id}
 }
 
 // Lookup returns those of the blobs that have a live location at an epoch, and
@@ -204,7 +196,7 @@ func (s *Searcher) lookUp(ctx context.Context, at wire.Point, ids []blob.ID, req
 	req.History, req.Epoch, req.Hash = at.Cluster.History(), at.Epoch, at.Hash
 	var asked []uint32
 	for _, id := range ids {
-		shard := id.Shard(at.Cluster.Shards)
+		shard := at.Cluster.Serving().ShardOf(id)
 		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
 		asked = append(asked, shard)
 	}
@@ -221,7 +213,7 @@ func (s *Searcher) Digest(ctx context.Context, at wire.Point, first, last uint32
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
 	req := &wire.DigestRequest{
-		History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: allShards(at.Cluster), First: first, Last: last,
+		History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: at.Cluster.Serving().List(), First: first, Last: last,
 	}
 	return s.Shards.Digest(ctx, req), nil
 }

@@ -51,7 +51,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 	background := false
 	for {
 		want := &wire.Want{
-			Shard: text.Blob.Shard(text.Cluster.Shards), Blob: text.Blob[:],
+			Shard: text.Cluster.Serving().ShardOf(text.Blob), Blob: text.Blob[:],
 			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
 		}
 		req := &wire.LookupRequest{

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type Topology struct {
 	layout *wire.Map
 	nodes  map[string]*wire.Node
 	// replicas lists each shard's processes by replica index. It is empty until the first placement.
-	replicas [][]*wire.Node
+	replicas sharding.Table[[]*wire.Node]
 	// held lists each process's shards in order.
 	held map[string][]uint32
 	// tableSources has, for most processes of a large cluster, the address of one that has the access table sooner.
@@ -41,9 +42,9 @@ type Topology struct {
 // New returns the topology of a map.
 func New(m *wire.Map) *Topology {
 	t := &Topology{layout: m, nodes: byName(m.Nodes), replicas: Replicas(m), held: map[string][]uint32{}, tableSources: map[string]string{}}
-	for shard, nodes := range t.replicas {
+	for shard, nodes := range t.replicas.All() {
 		for _, node := range nodes {
-			t.held[node.Name] = append(t.held[node.Name], uint32(shard))
+			t.held[node.Name] = append(t.held[node.Name], shard)
 		}
 	}
 	if len(m.Nodes) <= tableGroup {
@@ -78,12 +79,12 @@ func (t *Topology) Processes() int {
 // replica's index is its position in that list. A process that holds a run of shards has the
 // same index for all of them, whatever the order in which the replicas were made. So a
 // search that asks every shard's replica at one index calls each process only once.
-func Replicas(m *wire.Map) [][]*wire.Node {
+func Replicas(m *wire.Map) sharding.Table[[]*wire.Node] {
 	if len(m.Placements) == 0 {
-		return nil
+		return sharding.Table[[]*wire.Node]{}
 	}
 	nodes := byName(m.Nodes)
-	replicas := make([][]*wire.Node, m.Cluster.GetShards())
+	replicas := sharding.NewTable[[]*wire.Node](m.Cluster.Live())
 	var before []*wire.Node // the previous shard's replicas
 	for _, p := range m.Placements {
 		list := make([]*wire.Node, len(p.Nodes))
@@ -99,7 +100,7 @@ func Replicas(m *wire.Map) [][]*wire.Node {
 		for _, node := range newcomers {
 			list[slices.Index(list, nil)] = node
 		}
-		replicas[p.Shard] = list
+		replicas.Set(p.Shard, list)
 		before = list
 	}
 	return replicas
@@ -111,7 +112,7 @@ func (t *Topology) Briefing(name string, feeders []string) *wire.Briefing {
 		return nil
 	}
 	b := &wire.Briefing{MapEpoch: t.layout.Epoch, Feeders: feeders, TableSource: t.tableSources[name], Processes: uint32(t.Processes())}
-	if len(t.replicas) == 0 {
+	if t.replicas.Len() == 0 {
 		return b
 	}
 	b.Assignment = t.assignment(name)
@@ -128,7 +129,7 @@ func (t *Topology) feedersOf(shard uint32, replicaIndex int, feeders []string) [
 	if len(feeders) == 0 {
 		return nil
 	}
-	shardRange := int(shard) * len(feeders) / len(t.replicas)
+	shardRange := t.replicas.Span().Index(shard) * len(feeders) / t.replicas.Len()
 	first := (shardRange + replicaIndex%2*(len(feeders)/2)) % len(feeders)
 	return slices.Concat(feeders[first:], feeders[:first])
 }
@@ -137,11 +138,11 @@ func (t *Topology) assignment(name string) *wire.Assignment {
 	held := t.held[name]
 	a := &wire.Assignment{Cluster: t.layout.Cluster, MapEpoch: t.layout.Epoch, Shards: held}
 	if len(held) > 0 {
-		a.ReplicaIndex = uint32(slices.Index(t.replicas[held[len(held)/2]], t.nodes[name]))
+		a.ReplicaIndex = uint32(slices.Index(t.replicas.At(held[len(held)/2]), t.nodes[name]))
 	}
 	for _, shard := range held {
 		// The leader lists first the replica that is to upload.
-		if t.layout.Placements[shard].Nodes[0] == name {
+		if t.layout.Placement(shard).Nodes[0] == name {
 			a.Uploads = append(a.Uploads, shard)
 		}
 	}

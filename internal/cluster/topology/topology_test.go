@@ -75,5 +75,5 @@ func TestSidesKeepARunTogether(t *testing.T) {
 	m := dealt()
 	slices.Reverse(m.Placements[2].Nodes)
 	replicas := Replicas(m)
-	require.Equal(t, replicas[1], replicas[2])
+	require.Equal(t, replicas.At(1), replicas.At(2))
 }

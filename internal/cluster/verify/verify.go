@@ -107,7 +107,7 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store,
 		}
 	}
 	r.report.Snapshot = searcher.FormatSnapshot(r.at)
-	r.report.Shards = api.Shards{Total: int(r.at.Cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
+	r.report.Shards = api.Shards{Total: r.at.Cluster.Serving().Len(), Missing: int(r.missing.GetCardinality())}
 	return &r.report, nil
 }
 
@@ -147,7 +147,7 @@ func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
-	silent := roaring.Flip(roaring.BitmapOf(digest.Answered...), 0, uint64(r.at.Cluster.GetShards()))
+	silent := roaring.AndNot(roaring.BitmapOf(r.at.Cluster.Serving().List()...), roaring.BitmapOf(digest.Answered...))
 	r.missing.Or(silent)
 	stored, err := r.sumTrees(ctx, list.Repos, silent)
 	if err != nil {
@@ -182,7 +182,7 @@ func (r *run) sumTree(ctx context.Context, repo *wire.Repo, silent *roaring.Bitm
 		if err != nil {
 			return sum, api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
 		}
-		if !silent.Contains(file.Blob.Shard(r.at.Cluster.GetShards())) {
+		if !silent.Contains(r.at.Cluster.Serving().ShardOf(file.Blob)) {
 			sum.files++
 			sum.sum += blob.LocationHash(file.Blob, file.Path)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
@@ -37,7 +38,7 @@ func add(b *bundle.Builder, path, content string) blob.ID {
 
 // sample is what testdata/v1.bundle holds.
 func sample() *bundle.Builder {
-	first, second := bundle.NewBuilder(4), bundle.NewBuilder(4)
+	first, second := bundle.NewBuilder(sharding.Even(4)), bundle.NewBuilder(sharding.Even(4))
 	add(first, "main.go", "package main\n")
 	add(first, "long.txt", strings.Repeat("a line that repeats\n", 50))
 	add(second, "copy.go", "package main\n")
@@ -106,7 +107,7 @@ func TestAnyRangeOfShardsTakesAtMostTwoRequests(t *testing.T) {
 	const shards = 300
 	for files, wantRequests := range map[int]int{40: 1, 1000: 2} {
 		random := rand.NewChaCha8([32]byte{})
-		builder, inShard := bundle.NewBuilder(shards), map[uint32][]string{}
+		builder, inShard := bundle.NewBuilder(sharding.Even(shards)), map[uint32][]string{}
 		for i := range files {
 			content := make([]byte, 500)
 			_, _ = random.Read(content)

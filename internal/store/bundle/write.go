@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -16,15 +17,15 @@ const recordOverhead = 128
 
 // Builder gathers one bundle. It keeps the memory that it is handed, and isn't safe for concurrent use.
 type Builder struct {
-	shards uint32
+	layout sharding.Layout
 	slices map[uint32]*wire.Slice
 	blobs  map[blob.ID]struct{}
 	size   int
 }
 
-// NewBuilder begins an empty bundle for a cluster of so many shards.
-func NewBuilder(shards uint32) *Builder {
-	return &Builder{shards: shards, slices: map[uint32]*wire.Slice{}, blobs: map[blob.ID]struct{}{}}
+// NewBuilder begins an empty bundle with slices for the shards of a layout.
+func NewBuilder(layout sharding.Layout) *Builder {
+	return &Builder{layout: layout, slices: map[uint32]*wire.Slice{}, blobs: map[blob.ID]struct{}{}}
 }
 
 // AddOp puts op in the slice of its blob's shard.
@@ -59,7 +60,7 @@ func (b *Builder) Absorb(other *Builder, tag uint32) {
 }
 
 func (b *Builder) slice(id blob.ID) *wire.Slice {
-	shard := id.Shard(b.shards)
+	shard := b.layout.ShardOf(id)
 	if b.slices[shard] == nil {
 		b.slices[shard] = new(wire.Slice)
 	}

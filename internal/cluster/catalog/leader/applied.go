@@ -11,7 +11,7 @@ func (l *Leader) HaveApplied(layout *wire.Map, shards []uint32, epoch uint64) bo
 	l.roster.follow(layout)
 	for _, shard := range shards {
 		hasApplied := func(n *node) bool { return n.replicas[shard].GetApplied() >= epoch }
-		if int(shard) >= len(l.roster.placed) || !slices.ContainsFunc(l.roster.placed[shard], hasApplied) {
+		if !slices.ContainsFunc(l.roster.placed.At(shard), hasApplied) {
 			return false
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -39,8 +40,8 @@ type Leader struct {
 	// exports holds, by snapshot, when the log last told of an export's pin.
 	exports map[uint64]time.Time
 
-	// synced is by shard, and as of the last decision.
-	synced []inSync
+	// synced is as of the last decision.
+	synced sharding.Table[inSync]
 
 	// These start afresh with each term.
 	since time.Time

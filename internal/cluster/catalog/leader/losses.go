@@ -24,7 +24,7 @@ func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32
 	troubled := map[uint32]bool{}
 	for _, n := range s.roster.nodes {
 		for _, shard := range n.troubled {
-			if int(shard) < len(s.roster.placed) {
+			if s.roster.placed.Span().Has(shard) {
 				troubled[shard] = true
 			}
 		}
@@ -58,7 +58,7 @@ func fitInEntry(pushes []*wire.LostPush) (some []*wire.LostPush) {
 // agreed returns the pushes that a shard must go on without, or else whether none of its replicas can be restored.
 func (s *survey) agreed(shard uint32, givenUp func(*wire.LostPush) bool) (unreadable []*wire.LostPush, unrestorable bool) {
 	var stuck []*wire.ReplicaReport
-	for _, n := range s.roster.placed[shard] {
+	for _, n := range s.roster.placed.At(shard) {
 		replica := n.replicas[shard]
 		switch {
 		case s.lost(n):

@@ -47,7 +47,7 @@ func TestDataIsLostOnlyIfEveryReplicaSaysSo(t *testing.T) {
 			f := newFarm(t, 1, 2)
 			c.own.Node = &wire.Node{Name: "own"}
 			c.twin.Node = &wire.Node{Name: "twin", Down: c.twinSilent >= downAfter}
-			f.leader.roster.follow(&wire.Map{Nodes: []*wire.Node{c.own.Node, c.twin.Node}, Placements: []*wire.Placement{{Nodes: []string{"own", "twin"}}}})
+			f.leader.roster.follow(&wire.Map{Cluster: &wire.Cluster{Shards: 1}, Nodes: []*wire.Node{c.own.Node, c.twin.Node}, Placements: []*wire.Placement{{Nodes: []string{"own", "twin"}}}})
 			f.leader.Report(f.now, c.twin)
 			now := f.now.Add(c.twinSilent)
 			f.leader.Report(now, c.own)

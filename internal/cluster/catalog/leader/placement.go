@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -35,8 +36,8 @@ type planner struct {
 	want    int
 	changes []*wire.Placement
 	// placed is the roster's, with this round's changes, and held lists each node's shards as the round began.
-	placed [][]*node
-	held   map[*node][]int
+	placed sharding.Table[[]*node]
+	held   map[*node][]uint32
 }
 
 func (s *survey) plan() (placements []*wire.Placement, forget []string) {
@@ -56,7 +57,7 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 	if len(p.open) == 0 {
 		return nil, nil
 	}
-	if len(s.roster.placed) == 0 {
+	if s.roster.placed.Len() == 0 {
 		if len(p.open) >= s.config.MinNodes {
 			p.first()
 		}
@@ -72,16 +73,16 @@ func (s *survey) lost(n *node) bool {
 // first deals the shards out in runs. A process then holds neighbouring shards and
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
-	shards, order := int(p.meta.Cluster.Shards), slices.Clone(p.open)
+	shards, order := p.meta.Cluster.Live(), slices.Clone(p.open)
 	for index := 1; index < p.want; index++ {
 		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
 	}
 	// If one machine has over 1/p.want of the processes, runs would leave some of them idle for good.
 	lopsided := p.largestMachine()*p.want > len(p.open)
-	for shard := range shards {
+	for shard := range shards.All() {
 		var nodes []*node
 		for index := range p.want {
-			n := order[(index*shards+shard)*len(order)/(p.want*shards)]
+			n := order[(index*shards.Len()+shards.Index(shard))*len(order)/(p.want*shards.Len())]
 			if lopsided || sharesMachine(n, nodes) {
 				n = p.roomiest(nodes)
 			}
@@ -123,12 +124,12 @@ func interleave(nodes []*node) {
 
 func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
 	settled := true
-	p.placed, p.held = slices.Clone(p.roster.placed), map[*node][]int{}
-	for shard, nodes := range p.roster.placed {
+	p.placed, p.held = p.roster.placed.Clone(), map[*node][]uint32{}
+	for shard, nodes := range p.roster.placed.All() {
 		for _, n := range nodes {
 			p.load[n]++
 			p.held[n] = append(p.held[n], shard)
-			if p.standing(n, uint32(shard)) < lagging {
+			if p.standing(n, shard) < lagging {
 				p.restoring[n]++
 				settled = false
 			}
@@ -139,7 +140,7 @@ func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
 			forget = append(forget, n.name)
 		}
 	}
-	for shard, nodes := range p.roster.placed {
+	for shard, nodes := range p.roster.placed.All() {
 		settled = p.repair(shard, nodes) && settled
 	}
 	if settled {
@@ -149,7 +150,7 @@ func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
 }
 
 // repair takes a shard one step toward the right number of replicas, and reports whether it was there.
-func (p *planner) repair(shard int, nodes []*node) bool {
+func (p *planner) repair(shard uint32, nodes []*node) bool {
 	var keep, present, lost []*node
 	for _, n := range nodes {
 		if p.lost(n) {
@@ -179,7 +180,7 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 	if len(keep) == len(nodes) {
 		return true
 	}
-	if !slices.ContainsFunc(keep, func(n *node) bool { return p.mayNeedAnother(n, uint32(shard)) }) {
+	if !slices.ContainsFunc(keep, func(n *node) bool { return p.mayNeedAnother(n, shard) }) {
 		for _, n := range nodes {
 			if !slices.Contains(keep, n) {
 				p.load[n]--
@@ -210,19 +211,19 @@ func sharesMachine(n *node, others []*node) bool {
 }
 
 // add lists a new replica after the others, and before those that are lost.
-func (p *planner) add(shard int, nodes []*node, n *node, lost ...*node) {
+func (p *planner) add(shard uint32, nodes []*node, n *node, lost ...*node) {
 	p.load[n]++
 	p.restoring[n]++
 	p.set(shard, slices.Concat(nodes, []*node{n}, lost))
 }
 
-func (p *planner) set(shard int, nodes []*node) {
-	placement := &wire.Placement{Shard: uint32(shard)}
+func (p *planner) set(shard uint32, nodes []*node) {
+	placement := &wire.Placement{Shard: shard}
 	for _, n := range nodes {
 		placement.Nodes = append(placement.Nodes, n.name)
 	}
 	p.changes = append(p.changes, placement)
-	if p.placed != nil {
-		p.placed[shard] = nodes
+	if p.placed.Len() > 0 {
+		p.placed.Set(shard, nodes)
 	}
 }

@@ -47,7 +47,7 @@ func (f *farm) add(processes ...int) {
 }
 
 func (f *farm) round() (changed bool) {
-	f.now, f.layout = f.now.Add(planEvery), &wire.Map{Nodes: f.layout.Nodes, Placements: slices.Clone(f.layout.Placements)}
+	f.now, f.layout = f.now.Add(planEvery), &wire.Map{Cluster: f.meta.Cluster, Nodes: f.layout.Nodes, Placements: slices.Clone(f.layout.Placements)}
 	reports := map[string]*wire.NodeReport{}
 	for _, n := range f.layout.Nodes {
 		reports[n.Name] = &wire.NodeReport{Node: n}
@@ -235,7 +235,7 @@ func TestNoReplicaIsDroppedWhileThoseThatStayCannotReadAPush(t *testing.T) {
 	f := newFarm(t, 1, 2)
 	f.add(1, 1, 1)
 	f.settle(2)
-	f.lose(f.leader.roster.placed[0][0].logged.Machine)
+	f.lose(f.leader.roster.placed.At(0)[0].logged.Machine)
 	f.pushes = map[uint64]wire.PushState{1: wire.PushState_FAILING}
 	f.settle(3)
 	f.pushes = map[uint64]wire.PushState{2: wire.PushState_UNDER_WAY}
@@ -254,14 +254,14 @@ func TestAReplicaThatIsAboutToBeDroppedIsNoCover(t *testing.T) {
 	f.add(1, 1, 1)
 	f.settle(2)
 	require.Empty(t, servingAlone(f))
-	twins := f.leader.roster.placed[0]
+	twins := f.leader.roster.placed.At(0)
 	twins[0].logged.Draining = true
 	require.Equal(t, []string{twins[1].name}, servingAlone(f))
 
 	f = newFarm(t, 1, 1)
 	f.add(1, 1)
 	f.settle(1)
-	f.leader.roster.placed[0][0].logged.Draining = true
+	f.leader.roster.placed.At(0)[0].logged.Draining = true
 	f.round() // The new replica is listed.
 	f.round() // It serves, and the old one is about to go.
 	require.Len(t, servingAlone(f), 2)

@@ -23,7 +23,7 @@ const (
 // publishable returns the pushes to publish now, in the order of their acceptance. The
 // caller may leave any number of the last for a later entry.
 func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64) {
-	if len(s.roster.placed) == 0 {
+	if s.roster.placed.Len() == 0 {
 		return nil
 	}
 	ready := map[uint64]time.Time{}
@@ -75,7 +75,7 @@ func (progress staging) grace(took time.Duration) time.Duration {
 func (s *survey) progress(push *state.Pending) staging {
 	least := staged
 	for _, shard := range push.Shards {
-		replicas := s.synced[shard].reports
+		replicas := s.synced.At(shard).reports
 		if len(replicas) == 0 {
 			replicas = s.catchingUp(shard)
 		}
@@ -119,7 +119,7 @@ func stateOf(replica *wire.ReplicaReport, push *state.Pending) wire.PushState {
 // catchingUp returns the reports of a shard's replicas that need only time for the pushes that were
 // published without them. If later pushes didn't wait, a steady stream could keep the shard missing, and would never be slowed.
 func (s *survey) catchingUp(shard uint32) (reports []*wire.ReplicaReport) {
-	for _, n := range s.roster.placed[shard] {
+	for _, n := range s.roster.placed.At(shard) {
 		replica := n.replicas[shard]
 		if isAtWork(replica) && !s.isDown(n) {
 			reports = append(reports, replica)
@@ -145,7 +145,7 @@ func reportsAny(replica *wire.ReplicaReport, wanted wire.PushState) bool {
 // visible returns the newest epoch at which searches won't have to wait for the log.
 func (s *survey) visible() uint64 {
 	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
-	for _, shard := range s.synced {
+	for _, shard := range s.synced.All() {
 		replicas, standing := shard.reports, shard.standing
 		var best uint64
 		for _, replica := range replicas {

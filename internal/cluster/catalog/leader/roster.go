@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,7 +25,7 @@ type roster struct {
 	nodes  map[string]*node
 	layout *wire.Map
 	// placed lists each shard's nodes. It is empty until the first placement.
-	placed [][]*node
+	placed sharding.Table[[]*node]
 }
 
 type node struct {
@@ -59,11 +60,16 @@ func (r *roster) follow(layout *wire.Map) {
 	for _, logged := range layout.Nodes {
 		r.node(logged.Name).logged = logged
 	}
-	r.layout, r.placed = layout, make([][]*node, len(layout.Placements))
+	r.layout, r.placed = layout, sharding.Table[[]*node]{}
+	if len(layout.Placements) > 0 {
+		r.placed = sharding.NewTable[[]*node](layout.Cluster.Live())
+	}
 	for _, p := range layout.Placements {
+		var nodes []*node
 		for _, name := range p.Nodes {
-			r.placed[p.Shard] = append(r.placed[p.Shard], r.node(name))
+			nodes = append(nodes, r.node(name))
 		}
+		r.placed.Set(p.Shard, nodes)
 	}
 }
 
@@ -125,21 +131,21 @@ type inSync struct {
 
 // findInSync fills s.synced, in the memory that the last decision used.
 func (s *survey) findInSync() {
-	if len(s.synced) != len(s.roster.placed) {
-		s.synced = make([]inSync, len(s.roster.placed))
+	if s.synced.Span() != s.roster.placed.Span() {
+		s.synced = sharding.NewTable[inSync](s.roster.placed.Span())
 	}
-	for shard, nodes := range s.roster.placed {
-		best := inSync{reports: s.synced[shard].reports[:0]}
+	for shard, nodes := range s.roster.placed.All() {
+		best := inSync{reports: s.synced.At(shard).reports[:0]}
 		for _, n := range nodes {
-			standing := s.standing(n, uint32(shard))
+			standing := s.standing(n, shard)
 			if standing > best.standing {
 				best = inSync{best.reports[:0], standing}
 			}
 			if standing == best.standing && standing != absent {
-				best.reports = append(best.reports, n.replicas[uint32(shard)])
+				best.reports = append(best.reports, n.replicas[shard])
 			}
 		}
-		s.synced[shard] = best
+		s.synced.Set(shard, best)
 	}
 }
 
@@ -177,17 +183,17 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	for _, n := range v.Map().Nodes {
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version}
 	}
-	for shard, nodes := range l.roster.placed {
+	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64
 		for _, n := range nodes {
 			byNode[n.name].Shards++
-			outdated = max(outdated, n.replicas[uint32(shard)].GetOutdatedBytes())
+			outdated = max(outdated, n.replicas[shard].GetOutdatedBytes())
 		}
-		serving := s.serving(uint32(shard))
+		serving := s.serving(shard)
 		var reports []*wire.ReplicaReport
 		for _, n := range serving {
 			byNode[n.name].Serving++
-			reports = append(reports, n.replicas[uint32(shard)])
+			reports = append(reports, n.replicas[shard])
 		}
 		for _, n := range s.withoutCover(serving) {
 			byNode[n.name].ServingAlone++
@@ -203,7 +209,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 
 // serving returns the nodes whose replicas of a shard are current.
 func (s *survey) serving(shard uint32) []*node {
-	return slices.DeleteFunc(slices.Clone(s.roster.placed[shard]), func(n *node) bool { return s.standing(n, shard) != current })
+	return slices.DeleteFunc(slices.Clone(s.roster.placed.At(shard)), func(n *node) bool { return s.standing(n, shard) != current })
 }
 
 // withoutCover returns those of a shard's serving nodes that can't be spared. A replica that

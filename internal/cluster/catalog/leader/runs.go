@@ -12,9 +12,9 @@ import (
 const maxMoves = 128
 
 // neighbours returns how many of the two shards beside one a node holds.
-func (p *planner) neighbours(n *node, shard int) (count int) {
-	for _, beside := range []int{shard - 1, shard + 1} {
-		if beside >= 0 && beside < len(p.placed) && slices.Contains(p.placed[beside], n) {
+func (p *planner) neighbours(n *node, shard uint32) (count int) {
+	for _, beside := range []uint32{shard - 1, shard + 1} {
+		if slices.Contains(p.placed.At(beside), n) {
 			count++
 		}
 	}
@@ -22,7 +22,7 @@ func (p *planner) neighbours(n *node, shard int) (count int) {
 }
 
 // distance returns how far a shard is from the nearest that a node holds. An empty node suits any.
-func (p *planner) distance(n *node, shard int) int {
+func (p *planner) distance(n *node, shard uint32) int {
 	if p.neighbours(n, shard) > 0 {
 		return 0
 	}
@@ -31,19 +31,19 @@ func (p *planner) distance(n *node, shard int) int {
 		return 1
 	}
 	i, _ := slices.BinarySearch(held, shard)
-	return min(abs(held[max(0, i-1)]-shard), abs(held[min(i, len(held)-1)]-shard))
+	return min(apart(held[max(0, i-1)], shard), apart(held[min(i, len(held)-1)], shard))
 }
 
-func abs(n int) int { return max(n, -n) }
+func apart(a, b uint32) int { return int(max(a, b) - min(a, b)) }
 
 // fairShare is the number of replicas on each open node when all are even, rounded down.
-func (p *planner) fairShare() int { return len(p.placed) * p.want / len(p.open) }
+func (p *planner) fairShare() int { return p.placed.Len() * p.want / len(p.open) }
 
 // replacement returns where to rebuild a lost replica, or nil to wait. That is a node with room
 // in which it continues a run, or else the nearest of those with the fewest replicas.
-func (p *planner) replacement(shard int, others []*node) *node {
+func (p *planner) replacement(shard uint32, others []*node) *node {
 	if shard > 0 {
-		for _, n := range p.placed[shard-1] {
+		for _, n := range p.placed.At(shard - 1) {
 			if p.load[n] < p.fairShare() && slices.Contains(p.open, n) && !sharesMachine(n, others) {
 				return p.unlessBusy(n)
 			}
@@ -72,7 +72,7 @@ func (p *planner) unlessBusy(n *node) *node {
 
 // replicaToDrop returns which of a shard's nodes gives it up in a move: the fullest, then
 // the one whose run suffers least, and then not the one that uploads.
-func (p *planner) replicaToDrop(shard int, nodes []*node) *node {
+func (p *planner) replicaToDrop(shard uint32, nodes []*node) *node {
 	best := nodes[0]
 	for _, n := range nodes[1:] {
 		if cmp.Or(p.load[n]-p.load[best], p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {
@@ -104,19 +104,18 @@ func (p *planner) balance() {
 // It keeps to blocks of a fair share, which is where the first runs lay. If a node took
 // any neighbours, one run that was cut short would shift all those after it.
 func (p *planner) fill(to *node) bool {
-	best, bestScore := -1, []int(nil)
-	size := max(1, p.fairShare())
-	for start := 0; start < len(p.placed); start += size {
-		block := p.placed[start:min(start+size, len(p.placed))]
+	var best uint32
+	var bestScore []int
+	for block := range slices.Chunk(p.placed.Span().List(), max(1, p.fairShare())) {
 		held, alone := 0, 0
-		for i, nodes := range block {
-			if slices.Contains(nodes, to) {
+		for _, shard := range block {
+			if slices.Contains(p.placed.At(shard), to) {
 				held++
-			} else if from := p.donor(start+i, to); from != nil && p.neighbours(from, start+i) == 0 {
+			} else if from := p.donor(shard, to); from != nil && p.neighbours(from, shard) == 0 {
 				alone++
 			}
 		}
-		for shard := start; shard < start+len(block); shard++ {
+		for _, shard := range block {
 			from := p.donor(shard, to)
 			if from == nil {
 				continue
@@ -127,17 +126,17 @@ func (p *planner) fill(to *node) bool {
 			}
 		}
 	}
-	if best >= 0 {
+	if bestScore != nil {
 		p.move(best, to)
 	}
-	return best >= 0
+	return bestScore != nil
 }
 
 // donor returns the node that would give a shard to another for the sake of balance, or nil.
-func (p *planner) donor(shard int, to *node) *node {
-	nodes := p.placed[shard]
+func (p *planner) donor(shard uint32, to *node) *node {
+	nodes := p.placed.At(shard)
 	from := p.replicaToDrop(shard, nodes)
-	if p.load[from]-p.load[to] < 2 || len(nodes) != len(p.roster.placed[shard]) || sharesMachine(to, nodes) {
+	if p.load[from]-p.load[to] < 2 || len(nodes) != len(p.roster.placed.At(shard)) || sharesMachine(to, nodes) {
 		return nil
 	}
 	return from
@@ -146,12 +145,12 @@ func (p *planner) donor(shard int, to *node) *node {
 // joinRuns moves replicas that stand alone to nodes that hold a shard beside them and
 // have fewer. Each such move leaves one run fewer and the load as even, so they come to an end.
 func (p *planner) joinRuns() {
-	for shard, nodes := range p.placed {
+	for shard, nodes := range p.placed.All() {
 		from := p.replicaToDrop(shard, nodes)
 		if p.neighbours(from, shard) > 0 || len(p.changes) >= maxMoves {
 			continue
 		}
-		for _, to := range slices.Concat(p.placed[max(0, shard-1)], p.placed[min(shard+1, len(p.placed)-1)]) {
+		for _, to := range slices.Concat(p.placed.At(shard-1), p.placed.At(shard+1)) {
 			if p.load[to] < p.load[from] && p.restoring[to] == 0 && !sharesMachine(to, nodes) && slices.Contains(p.open, to) {
 				p.move(shard, to)
 				break
@@ -161,7 +160,7 @@ func (p *planner) joinRuns() {
 }
 
 // move adds a shard's new replica. A later round drops the replicaToDrop's.
-func (p *planner) move(shard int, to *node) {
-	p.load[p.replicaToDrop(shard, p.placed[shard])]--
-	p.add(shard, p.placed[shard], to)
+func (p *planner) move(shard uint32, to *node) {
+	p.load[p.replicaToDrop(shard, p.placed.At(shard))]--
+	p.add(shard, p.placed.At(shard), to)
 }

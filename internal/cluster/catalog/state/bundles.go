@@ -53,7 +53,7 @@ func (t *txn) moveBundleHorizon() {
 func (t *txn) releaseOrFile(id key, row []byte) {
 	push := &wire.Push{}
 	t.decode(row, push)
-	shards, err := wire.DecodeBitmap(push.Shards)
+	shards, err := push.ShardsIn(t.meta.Cluster.Live())
 	if err != nil {
 		t.check(err)
 		return

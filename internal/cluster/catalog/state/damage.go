@@ -247,7 +247,7 @@ func (t *txn) losePushes() {
 	firstLost, readElsewhere := map[uint32]uint64{}, roaring.New()
 	for _, push := range slices.DeleteFunc(slices.Clone(t.batch.LostPushes), t.GivenUp) {
 		if len(push.Bundles) > 0 {
-			readElsewhere.Or(ShardsOf(t.briefRepo(push.Repo, now)))
+			readElsewhere.Or(ShardsOf(t.briefRepo(push.Repo, now)).In(t.meta.Cluster.Live()))
 		}
 		t.keepLost(push)
 		if row := t.damageRow(push.Repo); push.Seq <= row.GetThroughPush() && !awaitsFullPush(row) {
@@ -310,9 +310,6 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 	t.markDamaged(repos, nil)
 	return nil
 }
-
-// ShardsOf returns a superset of the shards that hold a repository's files.
-func ShardsOf(repo *wire.Repo) *roaring.Bitmap { return decodeShards(repo.GetShards()) }
 
 // acceptWhileDamaged notes a push that will heal its repository. Any other may depend on what was lost. Shards
 // take what they can of it, so that its content is there for a refill.

@@ -115,7 +115,7 @@ func (v *View) NeedlessSlices(bad map[string][]uint32) (needless []string) {
 
 // wouldStage reports whether one of these shards, or with nil any, has a kept checkpoint from before a push that was settled at an epoch.
 func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool {
-	touched, err := wire.DecodeBitmap(push.Shards)
+	touched, err := push.ShardsIn(v.meta.Cluster.Live())
 	if err != nil {
 		v.check(err)
 		return true

@@ -31,7 +31,7 @@ func (t *txn) moveHorizons() {
 		t.sweepLists()
 	}
 	floor := m.SnapshotHorizon
-	for shard := range m.Cluster.GetShards() {
+	for shard := range m.Cluster.Live().All() {
 		floor = min(floor, t.floors[shard])
 	}
 	if limit := t.batch.FloorLimit; limit != nil {

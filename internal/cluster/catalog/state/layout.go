@@ -24,7 +24,7 @@ func (r *rows) loadLayout(meta *wire.Meta) *wire.Map {
 		r.decode(value, placement)
 		layout.Placements = append(layout.Placements, placement)
 	}
-	if len(layout.Placements) < int(meta.Cluster.GetShards()) {
+	if len(layout.Placements) < meta.Cluster.Live().Len() {
 		layout.Placements = nil // The first placement may take several entries, and counts only once it is whole.
 	}
 	return layout

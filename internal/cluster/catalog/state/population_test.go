@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -144,7 +145,7 @@ func (p Population) repos(w *sheet, first, last uint32) {
 			shards.Add(rng.Uint32N(PopulationShards))
 		}
 		commit := RandomCommit(random, fmt.Sprintf("full.tree.1.%016x", (id-1)/50), id)
-		repo := &wire.Repo{Id: id, Name: p.RepoName(id), Word: uint32(p.word(id)), Acknowledged: commit, Indexed: commit, Shards: encodeShards(shards)}
+		repo := &wire.Repo{Id: id, Name: p.RepoName(id), Word: uint32(p.word(id)), Acknowledged: commit, Indexed: commit, Shards: sharding.NewSet(shards)}
 		repo.Public = p.word(id).IsPublic()
 		if !repo.Public {
 			repo.Readers = p.readers(p.ownerOf(id))

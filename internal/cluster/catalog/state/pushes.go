@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // Pending is a push that is accepted and not yet published. It never changes.
 type Pending struct {
 	*wire.PushRow
-	// Shards lists the shards that it touches.
+	// Shards lists the serving shards that it touches.
 	Shards []uint32
 	// Since is when it was accepted, by this process's clock.
 	Since time.Time
@@ -54,8 +55,8 @@ func newPushes() pushes {
 	return pushes{bySeq: map[uint64]*Pending{}, lastPublished: map[uint32]uint64{}, backlog: backlog{byRepo: map[uint32][]*Pending{}}}
 }
 
-func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
-	shards, err := wire.DecodeBitmap(row.Push.Shards)
+func (p *pushes) add(r *rows, cluster *wire.Cluster, row *wire.PushRow, since time.Time) {
+	shards, err := row.Push.ShardsIn(cluster.Serving().Span)
 	r.check(err)
 	push := &Pending{PushRow: row, Shards: shards.ToArray(), Since: since}
 	p.bySeq[row.Push.Seq] = push
@@ -123,7 +124,7 @@ func (p *pushes) forget(horizon uint64) {
 	p.published = kept
 }
 
-func (s *State) loadPushes(r *rows) {
+func (s *State) loadPushes(r *rows, cluster *wire.Cluster) {
 	opened := time.Now()
 	var done []published
 	for _, value := range r.under(in(tablePush)) {
@@ -131,7 +132,7 @@ func (s *State) loadPushes(r *rows) {
 		r.decode(value, row)
 		since := DateUnobserved(time.UnixMilli(row.AcceptedMs), opened)
 		if row.PublishedEpoch == 0 {
-			s.pushes.add(r, row, since)
+			s.pushes.add(r, cluster, row, since)
 		} else {
 			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since, ageUs: row.AcceptedAgeUs, refill: row.Push.Refill})
 		}
@@ -172,7 +173,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
-	if err != nil || !touched.IsEmpty() && touched.Maximum() >= t.meta.Cluster.Shards {
+	if err != nil || !t.meta.Cluster.Slicing().HasAll(touched) {
 		return api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
 	if repo == nil {
@@ -190,7 +191,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	}
 	touched.Or(t.shardsToKeep(repo, c))
 	c.Commit.Number = last.GetNumber() + 1
-	repo.Acknowledged, repo.Shards = c.Commit, encodeShards(touched)
+	repo.Acknowledged, repo.Shards = c.Commit, sharding.NewSet(touched)
 	t.putRepo(repo)
 
 	t.meta.LastPush++
@@ -200,7 +201,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = t.since(3), t.meta.AgeUs
 	t.put(pushKey(push.Seq), row)
-	t.pushes.add(&t.rows, row, t.when)
+	t.pushes.add(&t.rows, t.meta.Cluster, row, t.when)
 	t.holdTree(repo.Id, unshared(row, last.GetTree(), c.Commit.Tree))
 	for _, bundle := range push.Bundles {
 		t.hold(bundleHold(bundle), &wire.Hold{Salt: bundle.Salt})

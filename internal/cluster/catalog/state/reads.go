@@ -126,14 +126,15 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 
 // ShardsOf returns the shards that a push must reach.
 func (v *View) ShardsOf(req *wire.AwaitPushRequest) ([]uint32, error) {
+	serving := v.meta.Cluster.Serving()
 	if req.Shards == nil || req.Shards.Touched == nil {
-		return decodeShards(v.Repo(req.Repo, now).GetShards()).ToArray(), nil
+		return ShardsOf(v.Repo(req.Repo, now)).In(serving.Span).ToArray(), nil
 	}
 	touched, err := wire.DecodeBitmap(req.Shards.Touched)
 	if err != nil {
 		return nil, err
 	}
-	return touched.ToArray(), nil
+	return serving.Overlapping(touched).ToArray(), nil
 }
 
 // Updates returns the next updates after an epoch.

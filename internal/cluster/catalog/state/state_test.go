@@ -3,13 +3,11 @@ package state
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -143,19 +141,6 @@ func TestChangesAreListedOnlyAsFarBackAsTheyAreKept(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-func TestShardSetsComeBack(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 0))
-	for _, n := range []int{0, 1, 2, 30, 240, 300, 20_000} {
-		shards := roaring.New()
-		for range n {
-			shards.Add(rng.Uint32N(2000))
-		}
-		raw := encodeShards(shards)
-		require.LessOrEqual(t, len(raw), min(251, 1+2*n))
-		require.Equal(t, shards.ToArray(), decodeShards(raw).ToArray())
-	}
 }
 
 func TestVerifyFindsDamageInNewTablesOnly(t *testing.T) {

@@ -16,18 +16,18 @@ func (t *txn) thinUpdates(after, through uint64) {
 	if after >= through {
 		return
 	}
-	behind := roaring.New()
-	for shard := range t.meta.Cluster.GetShards() {
+	live, behind := t.meta.Cluster.Live(), roaring.New()
+	for shard := range live.All() {
 		if t.floors[shard] < through {
 			behind.Add(shard)
 		}
 	}
 	// With none behind, the log floor is about to drop these updates whole. With all behind, each push is needed.
-	if behind.IsEmpty() || behind.GetCardinality() == uint64(t.meta.Cluster.GetShards()) {
+	if behind.IsEmpty() || behind.GetCardinality() == uint64(live.Len()) {
 		return
 	}
 	needless := func(push *wire.Push) bool {
-		shards, err := wire.DecodeBitmap(push.Shards)
+		shards, err := push.ShardsIn(live)
 		t.check(err)
 		return !shards.Intersects(behind)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/search/query"
@@ -230,9 +231,9 @@ func (y *year) somePushes(count int) (commands []*wire.Command) {
 // changeFiles gives 7 of a repository's files new content. It returns the shards that this touches, and what a
 // gateway would send as Accept.occupied. A gateway is sure to read the whole tree only up to 500 files.
 func (y *year) changeFiles(repo *wire.Repo) (touched *roaring.Bitmap, occupied []byte) {
-	files := y.files[repo.Id]
+	files, layout := y.files[repo.Id], sharding.Even(state.PopulationShards)
 	if files == nil {
-		files = append(state.ShardsOf(repo).ToArray(), 0)
+		files = append(state.ShardsOf(repo).In(layout.Span).ToArray(), 0)
 		y.files[repo.Id] = files
 	}
 	before := roaring.BitmapOf(files...)
@@ -245,7 +246,7 @@ func (y *year) changeFiles(repo *wire.Repo) (touched *roaring.Bitmap, occupied [
 	if len(files) > 500 {
 		return touched, nil
 	}
-	return touched, state.FewerShards(repo, roaring.Or(before, touched))
+	return touched, state.FewerShards(repo, layout, roaring.Or(before, touched))
 }
 
 // changesOfAccess gives a private repository a reader whom it never had, replaces a team's members, and adds a token that lasts a day.
