@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package api_test holds the public API to its description, through HTTP, on real processes.
 package api_test
 

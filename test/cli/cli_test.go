@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package cli_test uses the spur binary as a person, a git server and an agent do.
 package cli_test
 

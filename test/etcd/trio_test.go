@@ -1,3 +1,5 @@
+//go:build stress
+
 // Package etcd_test runs three `spur etcd` processes, and takes their disks away.
 package etcd_test
 

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/procattr"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const (
@@ -39,8 +40,8 @@ func Expect(t *testing.T, bug string) {
 	if os.Getenv(strictVariable) != "" {
 		return
 	}
-	if testing.Short() {
-		t.Skipf("known bug, not run with -short: %s", bug)
+	if !tier.Stress() {
+		t.Skipf("known bug, which runs with -tags stress: %s", bug)
 	}
 	output, err := runApart(t)
 	var failed *exec.ExitError

@@ -1,3 +1,5 @@
+//go:build stress
+
 package knownbug
 
 import (
@@ -31,7 +33,7 @@ func TestAMarkedTestNeverFailsAndSaysWhetherItsBugShows(t *testing.T) {
 			example.test(t)
 		})
 	}
-	if apart || testing.Short() {
+	if apart {
 		return
 	}
 

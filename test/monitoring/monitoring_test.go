@@ -1,3 +1,5 @@
+//go:build integration
+
 package monitoring_test
 
 import (

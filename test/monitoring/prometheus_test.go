@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package monitoring_test tries deploy's alerts and dashboard on a real Prometheus, which scrapes a real `spur up`.
 package monitoring_test
 

@@ -1,3 +1,5 @@
+//go:build stress
+
 // Package recovery_test loses etcd, the caches and the object store of real clusters, and brings them back.
 package recovery_test
 

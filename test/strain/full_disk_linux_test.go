@@ -1,3 +1,5 @@
+//go:build stress
+
 package strain_test
 
 import (

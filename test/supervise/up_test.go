@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package supervise_test checks how `spur up` and `spur machine` look after their processes.
 package supervise_test
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package upgrade_test opens the data folders that earlier releases of `spur up` left.
 package upgrade_test
 

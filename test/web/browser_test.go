@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package web_test drives the web page in a real Chromium, against a real `spur up`.
 package web_test
 

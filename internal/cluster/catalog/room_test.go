@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const smallQuota = 8 << 20
@@ -43,6 +44,7 @@ func (l boundedLog) Members(ctx context.Context) []log.Member {
 }
 
 func TestANearlyFullEtcdTakesRemovalsAndEmptiesItself(t *testing.T) {
+	tier.Integration(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := newClusterOn(t, 1, boundedLog{memlog.New()}, memstore.New())
 		c.report()

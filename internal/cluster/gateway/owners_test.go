@@ -11,10 +11,12 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // Shards store owners' ids with their locations, and may still have those of an owner that is gone.
 func TestAnOwnerThatGetsAnothersIDGetsNoneOfItsFiles(t *testing.T) {
+	tier.Integration(t)
 	c := startKeeping(t, 2*time.Second)
 	c.startNode()
 	add := func(repo, settings string) {

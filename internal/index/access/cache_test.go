@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const cachedRepos = 20
@@ -23,6 +24,7 @@ func wordsOf(t *Table, epoch uint64) (words []Word) {
 
 // A damaged or torn file gives no table, or the true one of some earlier entry.
 func TestCacheGivesOnlyTablesThatWereTrue(t *testing.T) {
+	tier.Integration(t)
 	path, random := filepath.Join(t.TempDir(), "access"), rand.New(rand.NewPCG(1, 1))
 	cache, truth := NewCache(path, NewTable()), NewTable()
 	const last = 40

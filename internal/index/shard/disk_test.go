@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // fewPages is a cache that is too small for anything, so that searches keep reading.
@@ -196,6 +197,7 @@ func readSaved(saved *Saved, name string) error {
 }
 
 func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	h, start := oneShardHistory(t, 0), disktest.New()
 	s, err := h.openOn(start)

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // slowRegex has more states than a DFA can keep. Only slowMatch matches it.
@@ -152,6 +153,7 @@ func withLowID(text string) string {
 }
 
 func TestABriefRoundEndsThoughLittleIsCharged(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, numbered(40_000, "alpha"))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func worldWithFullDisk(t *testing.T) (w *world, free func()) {
@@ -27,6 +28,7 @@ func worldWithFullDisk(t *testing.T) (w *world, free func()) {
 }
 
 func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const size = 1 << 20
 	w, free := worldWithFullDisk(t)
@@ -45,6 +47,7 @@ func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
 }
 
 func TestStagingThatFailsAgainAndAgainTakesNoMoreMemory(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	for _, files := range []int{maxLooseEvents, 3 * maxLooseEvents} {
 		w, free := worldWithFullDisk(t)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // labelledWorld has one merged segment, where only C files have alpha and only Python files beta.
@@ -70,6 +71,7 @@ func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
 }
 
 func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, numbered(3000, "alpha"))

@@ -10,10 +10,12 @@ import (
 
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // Random histories have few files of many blocks, which is where the index and the sieve decide what is scored.
 func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	words := strings.Fields("open Open opened the then file files not note x y z w \u212Aey key")

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // These tests run chooseSuffix over months of a full-size shard. Only sizes are modelled,
@@ -190,6 +192,7 @@ func simulate(shards int, length time.Duration, ofPeak, replaces float64) (f mod
 }
 
 func TestUploadsFollowPushesAtFullSize(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	f := simulate(60, 30*day, 1, 1)
 	t.Logf("at peak: %+.2f", f)
@@ -202,6 +205,7 @@ func TestUploadsFollowPushesAtFullSize(t *testing.T) {
 }
 
 func TestOneDeletionIsSweptWithinFourWeeksAndNotByAllShardsAtOnce(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const shards = 100
 	sweptOn := map[time.Duration]int{}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestMergesWaitLongerForLessGain(t *testing.T) {
@@ -69,6 +71,7 @@ func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 }
 
 func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	pushes := unlessShort(900, 300)
 	w := newWorld(t, 1)

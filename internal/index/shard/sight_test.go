@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // secret is a repository that the caller can't read.
@@ -167,6 +168,7 @@ func manyOwnFiles(t *testing.T) *world {
 
 // With so many, what a list has of them is estimated, and is read from the list itself.
 func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := manyOwnFiles(t)
 	for _, source := range []string{"abcd", "abc def", "/ab[c-e]f/ lang:go", "f123", "path:d7/f7", "path:/f4.*7\\.go/ abc", "repo:o/2 ponm", "path:d3/f23 NOT abc"} {
@@ -178,6 +180,7 @@ func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
 
 // The sieve of a run's paths is all that requests build for later ones.
 func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := manyOwnFiles(t)
 	req := &wire.SearchRequest{View: w.now("path:absent")}
@@ -256,6 +259,7 @@ func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 }
 
 func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := newWorld(t, 1)
 	random := rand.New(rand.NewPCG(3, 4))
@@ -374,6 +378,7 @@ func TestWorkTellsNothingOfWithdrawnFiles(t *testing.T) {
 
 // The repository has been shared with the caller, while a push that may remove the secret isn't published yet.
 func TestWorkTellsNothingOfAWithheldRepository(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	with := func(s secret) *world {
 		w := newWorld(t, 1)
@@ -396,6 +401,7 @@ func largeAndOpening(t *testing.T, s secret) *world {
 }
 
 func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	other := guessed // Everyone may know of the repository itself.
 	other.word, other.extension = unguessed.word, unguessed.extension
@@ -434,6 +440,7 @@ func TestAnOpeningRepositoryRanksAsPublic(t *testing.T) {
 }
 
 func TestALargeWithheldRepositoryDoesNotSlowOtherSearches(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := largeAndOpening(t, guessed)
 	work := w.totalWork(withholdingSecrets(w, "absent"), scan.Run{})

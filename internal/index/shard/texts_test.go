@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // namingPush stores texts at paths with no language, and returns a push that names them by id as Python.
@@ -79,6 +80,7 @@ func TestALargeTextWaitsForMemoryAndASmallOneDoesNot(t *testing.T) {
 }
 
 func TestIndexingAHugeLineMakesNoCopyOfItOnTheHeap(t *testing.T) {
+	tier.Integration(t)
 	const size = 24 << 20
 	w := newWorld(t, 1)
 	p := w.newPush(1, map[string]string{"flash.bin": "image \u017F\r\n" + strings.Repeat("\xFF", size)})
@@ -91,6 +93,7 @@ func TestIndexingAHugeLineMakesNoCopyOfItOnTheHeap(t *testing.T) {
 
 // A huge line is indexed in pieces. Each word lies across the end of one, or near it.
 func TestEveryPartOfAHugeLineIsFound(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const piece = 32 << 10
 	random := rand.New(rand.NewPCG(1, 1))

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // earlierClasses are files that version 1 classified otherwise, or had no flag for.
@@ -128,6 +129,7 @@ func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {
 }
 
 func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := earlierClassesWorld(t)
 	dir := t.TempDir()
@@ -152,6 +154,7 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
+	tier.Integration(t)
 	skipIfShort(t)
 	w, fs := earlierClassesWorld(t), copyToDisk(t, "testdata/v1-classes")
 	random := rand.New(rand.NewPCG(1, 0))

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestSpansThatCloseAreLeftOut(t *testing.T) {
@@ -35,6 +37,7 @@ func TestMarkupInAStringDecidesNoLanguage(t *testing.T) {
 
 // In quadratic time, this would take ten minutes.
 func TestOpenersThatNeverCloseCostNoMore(t *testing.T) {
+	tier.Integration(t)
 	text := []byte(strings.Repeat("(*{-/**/", consideredBytes/8))
 	want := NewFile([]byte(strings.Repeat("(*{- ", consideredBytes/8))).Classify("a.m")
 	for range 60 {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // randomGlob returns a glob, and the globs without braces that it stands for.
@@ -66,6 +68,7 @@ func plainGlobMatches(glob, path string) bool {
 }
 
 func TestGlobsAgreeWithAPlainMatcher(t *testing.T) {
+	tier.Integration(t)
 	r := rand.New(rand.NewPCG(1, 2))
 	names := []string{"a", "b", "é", "ab", "ba", "aab", "éb"}
 	for range 5000 {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 var examples = map[Grammar]string{
@@ -118,6 +120,7 @@ var repetitions = []string{
 
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
 func TestRepetitionsNeedLittleStackAndTime(t *testing.T) {
+	tier.Integration(t)
 	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20))
 	for g, name := range examples {
 		t.Run(name, func(t *testing.T) {

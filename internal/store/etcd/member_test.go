@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // startAlone returns a member whose client port is open, but not yet served.
@@ -36,6 +37,7 @@ func startAlone(t *testing.T) (*member, *etcdserver.EtcdServer, net.Listener) {
 
 // A stop waits for every handshake, and gRPC would give one two minutes.
 func TestAMemberClosesAConnectionThatNeverSpeaks(t *testing.T) {
+	tier.Integration(t)
 	m, server, listener := startAlone(t)
 	clients := m.newClientServer(server, nil)
 	defer clients.Stop()

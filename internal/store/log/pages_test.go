@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // distant is a member behind a slow link, which its answers share a chunk at a time.
@@ -40,6 +41,7 @@ func (d *distant) Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse,
 }
 
 func TestLargeEntriesAreFollowedOverASlowLink(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const entries, bytesASecond = 24, 100e6 / 8
 	pool, addr := startEtcd(t)

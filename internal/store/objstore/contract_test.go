@@ -18,9 +18,11 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestContract(t *testing.T) {
+	tier.Integration(t)
 	stores := map[string]func(*testing.T) objstore.Store{
 		"memory": func(*testing.T) objstore.Store { return memstore.New() },
 		"folder": func(t *testing.T) objstore.Store { return openDir(t, t.TempDir()) },

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // markedS3 lists as Garage does. It keeps a marker of each deleted key, reads on until it has found
@@ -125,6 +126,7 @@ func TestTheArchiveIsListedBehindMarkersThatAnEarlierReleaseLeft(t *testing.T) {
 }
 
 func TestTheArchiveIsListedBehindMarkersWhileAHostIsDown(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	s := markFirstHost(newFakeS3(t, 2))
 	s.hosts[1].fault.Store(new(fault(func(http.ResponseWriter, *http.Request, http.HandlerFunc) { panic(http.ErrAbortHandler) })))
@@ -136,6 +138,7 @@ func TestTheArchiveIsListedBehindMarkersWhileAHostIsDown(t *testing.T) {
 }
 
 func TestEveryObjectIsListedAmongMoreMarkersThanTheStoreCanReadInTime(t *testing.T) {
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("it makes many requests")
 	}
@@ -154,6 +157,7 @@ func TestEveryObjectIsListedAmongMoreMarkersThanTheStoreCanReadInTime(t *testing
 }
 
 func TestAPostGoesOnceTheStoresOwnClockHasLongPassedIt(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	clock := gofakes3.FixedTimeSource(time.Now().AddDate(-1, 0, 0))
 	s := newMarkedS3(t, s3mem.WithTimeSource(clock))
@@ -182,6 +186,7 @@ func TestAPostGoesOnceTheStoresOwnClockHasLongPassedIt(t *testing.T) {
 }
 
 func TestAListingOutlastsTheEmptyPagesOfAVersionedBucket(t *testing.T) {
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("it outlasts an attempt's time")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const steps = 120
@@ -21,9 +22,9 @@ var names = []string{"o/a", "o/b", "o/c"}
 // TestSchedules runs one random history for each seed. Repeat one with -run 'TestSchedules/.*/^SEED$'.
 func TestSchedules(t *testing.T) {
 	const groups = 50
-	seeds := 10_000
-	if testing.Short() {
-		seeds = 200
+	seeds := 200
+	if tier.Stress() {
+		seeds = 10_000
 	}
 	for group := range groups {
 		t.Run(fmt.Sprint("group", group), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // fingerprint reads every row.
@@ -91,6 +92,7 @@ func spoil(t *testing.T, rng *rand.Rand, dir string, older []string) string {
 }
 
 func TestADamagedDatabaseIsRefusedOrHoldsAWholePrefixOfTheLog(t *testing.T) {
+	tier.Integration(t)
 	dir := t.TempDir()
 	prints, older := writeLayers(t, dir)
 	rng, holes := rand.New(rand.NewPCG(1, 0)), 0

@@ -1,0 +1,5 @@
+//go:build stress
+
+package tier
+
+func init() { stress = true }
