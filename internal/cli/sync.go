@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/secret"
@@ -29,6 +30,8 @@ const (
 	webhookTimeout = 10 * time.Second
 	// defaultMaxDelete allows for ordinary tidying, but not for a list cut in half.
 	defaultMaxDelete = 10
+	// passesUntilStale lets one pass fail without an alarm.
+	passesUntilStale = 3
 )
 
 type syncFlags struct {
@@ -70,6 +73,8 @@ credentials, stays as it is. A name that came from another source is refused, un
 	}
 	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token that can read the organisations' repositories")
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
+	flags.DurationVar(&s.config.StaleAfter, "stale-after", api.DefaultStaleAfter,
+		"call a repository stale once it hasn't been checked for this long; by default at least 3 times --every")
 	// It leaves no process running. It is off because commits and closed remotes are then followed only at the next run. Turn it on under cron or
 	// in CI. Nothing was measured for this switch. See journal/sources.md.
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
@@ -90,8 +95,11 @@ credentials, stays as it is. A name that came from another source is refused, un
 }
 
 func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) error {
-	if s.every <= 0 || s.config.MaxDelete < 0 {
-		return errors.New("--every must be above 0, and --max-delete at least 0")
+	if s.every <= 0 || s.config.StaleAfter <= 0 || s.config.MaxDelete < 0 {
+		return errors.New("--every and --stale-after must be above 0, and --max-delete at least 0")
+	}
+	if !cmd.Flags().Changed("stale-after") {
+		s.config.StaleAfter = max(s.config.StaleAfter, passesUntilStale*s.every)
 	}
 	if err := s.openOrgs(); err != nil {
 		return err

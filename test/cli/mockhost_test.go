@@ -67,6 +67,7 @@ func newMockHost(s site, kind string) (*mockHost, orgSync) {
 	} else {
 		rest.HandleFunc("GET /api/v4/groups/{org}/projects", h.servePage)
 		rest.HandleFunc("GET /api/v4/groups/broken/projects", h.serveBroken)
+		rest.HandleFunc("GET /api/v4/groups/empty/projects", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") })
 		rest.HandleFunc("GET /api/v4/projects/{path}", h.serveRepo)
 	}
 	git := pushtest.Backend(s.t, s.root.Path)

@@ -1,9 +1,14 @@
 package forge
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"strings"
 )
 
@@ -13,6 +18,8 @@ const (
 	refsType = "application/x-git-upload-pack-advertisement"
 	// maxRedirects allows for a change of scheme, of host and of name.
 	maxRedirects = 5
+
+	undecided = "can't tell whether it can be fetched with no login"
 )
 
 // stranger has no login of any kind. Git itself would find one in a credential
@@ -41,16 +48,22 @@ const (
 	Absent Access = "absent"
 )
 
-// TryAccess finds out whether git could fetch from an http or https URL with no login, on any kind of host.
+// TryAccess finds out whether git could fetch from an http, https or git URL with no login, on any kind of host.
 // What a host calls public may still be for those who have signed in. An error means that the host gave no verdict.
 func TryAccess(ctx context.Context, gitURL string) (Access, error) {
+	if strings.HasPrefix(gitURL, "git://") {
+		access, err := tryDaemon(ctx, gitURL)
+		if err != nil {
+			return "", fmt.Errorf("%s: %w", undecided, err)
+		}
+		return access, nil
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(gitURL, "/")+refsPath+"?service=git-upload-pack", nil)
 	if err != nil {
 		return "", err
 	}
 	request.Header.Set("Git-Protocol", "version=2") // The answer then lists no refs.
 	request.Header.Set("User-Agent", "git/spur")    // Some hosts serve git only to git.
-	const undecided = "can't tell whether it can be fetched with no login"
 	response, err := stranger.Do(request)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", undecided, err)
@@ -66,4 +79,32 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 		return Anyone, nil
 	}
 	return Absent, nil
+}
+
+// tryDaemon sends git's first packet to a git daemon. That answers with a packet too, which begins with ERR if it refuses.
+func tryDaemon(ctx context.Context, gitURL string) (Access, error) {
+	u, err := url.Parse(gitURL)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "9418")))
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	request := "git-upload-pack " + u.Path + "\x00host=" + u.Host + "\x00\x00version=2\x00"
+	if _, err := fmt.Fprintf(conn, "%04x%s", len(request)+4, request); err != nil {
+		return "", err
+	}
+	var answer [8]byte
+	_, err = io.ReadFull(conn, answer[:])
+	switch {
+	case errors.Is(err, io.EOF), err == nil && string(answer[4:]) == "ERR ":
+		return Absent, nil
+	case err != nil:
+		return "", err
+	}
+	return Anyone, nil
 }

@@ -38,7 +38,7 @@ func checkRef(path string) error {
 	if err != nil {
 		return err
 	}
-	target := strings.TrimSpace(string(content))
+	target := strings.Trim(string(content), " \t\r\n")
 	if strings.HasPrefix(target, "ref:") || (IsID(target) && strings.Trim(target, "0") != "") {
 		return nil
 	}

@@ -148,11 +148,16 @@ func (r Repo) Ancestors(ctx context.Context, head string, commits []string) ([]s
 func ParseRefs(listing string) map[string]string {
 	refs := map[string]string{}
 	for line := range strings.Lines(listing) {
-		if fields := strings.Fields(line); len(fields) == 2 && IsID(fields[0]) {
+		if fields := Words(line); len(fields) == 2 && IsID(fields[0]) {
 			refs[fields[1]] = fields[0]
 		}
 	}
 	return refs
+}
+
+// Words splits a line at the white space that git knows. A ref's name, a path or a URL may hold any other, such as U+3000.
+func Words(line string) []string {
+	return strings.FieldsFunc(line, func(c rune) bool { return strings.ContainsRune(" \t\r\n", c) })
 }
 
 // IsID reports whether s is a whole SHA-1 or SHA-256 object id, and so can't be taken for an option.

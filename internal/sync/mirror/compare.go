@@ -40,20 +40,25 @@ type comparison struct {
 	byName map[string][]*record
 	// found are the records whose repositories the server has.
 	found map[*record]bool
+	// held has the names of the repositories that the server holds each sync to.
+	held map[string][]string
 	// mended says that the plan is out of date.
 	mended bool
 }
 
-// compare makes the records agree with the server, and reports whether that changed any.
-func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) {
+// compare makes the records agree with the server, and returns nil if that can't be listed.
+func (m *Mirror) compare(ctx context.Context, p *plan) (_ *comparison, err error) {
 	c := newComparison(m, p)
 	private := map[string]string{}
 	for repo, err := range m.config.Client.Repos(ctx) {
 		if err != nil {
 			m.privateCommits.Store(nil)
-			return false, fmt.Errorf("can't list the server's repositories: %w", err)
+			return nil, fmt.Errorf("can't list the server's repositories: %w", err)
 		}
 		c.add(repo)
+		if repo.Sync != "" {
+			c.held[repo.Sync] = append(c.held[repo.Sync], repo.Name)
+		}
 		if last := gitpush.LastCommit(&repo); !repo.Public && last != "" && m.config.Public {
 			private[last] = repo.Name
 		}
@@ -64,6 +69,9 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 		if !runners[e.origin.Sync+e.origin.Runner] {
 			from = nil
 		}
+		if i := slices.IndexFunc(m.sources, func(s *source) bool { return s.syncName() == e.Sync }); i >= 0 && e.record != nil {
+			e.record.heldTo.Store(m.sources[i])
+		}
 		err = errors.Join(err, c.mend(ctx, e, from))
 	}
 	m.privateCommits.Store(&private)
@@ -73,12 +81,42 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 	for _, r := range p.unlisted {
 		r.absent.Store(!c.found[r])
 	}
-	return c.mended, err
+	return c, err
+}
+
+// beginReports tells each source's health which repositories it answers for in this pass.
+func (c *comparison) beginReports(p *plan) {
+	onServer, wanted := map[string]*api.Repo{}, map[*source]map[string]*api.Repo{}
+	for _, e := range c.entries {
+		onServer[strings.ToLower(e.Name)] = &e.Repo
+	}
+	for _, from := range c.sources {
+		wanted[from] = map[string]*api.Repo{}
+	}
+	want := func(from *source, r *record, name string) {
+		wanted[from][name] = nil
+		if !r.absent.Load() {
+			wanted[from][name] = onServer[strings.ToLower(name)]
+		}
+	}
+	for _, r := range p.unlisted {
+		if s := r.get(); !s.Left && !r.absent.Load() {
+			want(c.homeOf(r), r, s.Name)
+		}
+	}
+	for _, t := range p.targets {
+		if name := cmp.Or(t.record.get().Name, t.name); wanted[t.from][name] == nil {
+			want(t.from, t.record, name)
+		}
+	}
+	for _, from := range c.sources {
+		from.health.begin(from.syncName(), wanted[from], c.held[from.syncName()])
+	}
 }
 
 func newComparison(m *Mirror, p *plan) *comparison {
 	c := &comparison{
-		Mirror: m, unlisted: p.unlisted,
+		Mirror: m, unlisted: p.unlisted, held: map[string][]string{},
 		targetOf: p.targetOf, byPlace: map[string][]target{}, byName: map[string][]*record{}, found: map[*record]bool{},
 	}
 	for _, t := range p.targets {
@@ -339,6 +377,11 @@ func (c *comparison) noteHeld(ctx context.Context, e *entry) error {
 func (c *comparison) recallDeparture(ctx context.Context, e *entry, from *source) error {
 	if from.single || gitpush.IsElsewhere(e.origin.Place) {
 		return nil
+	}
+	if e.origin.Runner == "" && from.err != nil {
+		// It may not have left, but must not stay public if it has closed. Its record is never saved.
+		standIn := &record{state: state{Name: e.Name, Place: e.origin.Place, URL: urlOf(e.origin.Place)}}
+		return c.followAccessOf(ctx, standIn, from)
 	}
 	if e.origin.Runner == "" {
 		if gitpush.IsBlank(&e.Repo) {

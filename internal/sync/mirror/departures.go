@@ -15,10 +15,50 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// departures lists the repositories that have left their list or folder, unless they are too many to be believed.
-func (m *Mirror) departures(p *plan) ([]*record, error) {
-	var gone []*record
+// departures returns jobs for the repositories that no source has. Each source is judged alone.
+func (m *Mirror) departures(p *plan) (jobs []job) {
+	gone := m.goneBySource(p)
+	for _, from := range m.sources {
+		doubt := cmp.Or(from.err, m.doubtDepartures(from, gone[from]))
+		from.health.noteSource(doubt)
+		switch {
+		case from.err != nil:
+			m.fail("keeping to the last listing of "+from.label, doubt)
+			jobs = append(jobs, recordJobs(gone[from], func(ctx context.Context, r *record) error { return m.followAccessOf(ctx, r, from) })...)
+		case doubt != nil:
+			m.fail("deleting nothing of "+from.label, doubt)
+			jobs = append(jobs, recordJobs(gone[from], m.hold)...)
+		default:
+			jobs = append(jobs, recordJobs(gone[from], func(ctx context.Context, r *record) error {
+				err := m.withdraw(ctx, r)
+				from.health.noteWithdrawal(r.get().Name, err)
+				return err
+			})...)
+		}
+	}
+	return jobs
+}
+
+// doubtDepartures says why it isn't to be believed that these repositories have left a source.
+func (m *Mirror) doubtDepartures(from *source, gone []*record) error {
+	if len(from.targets) == 0 {
+		return fmt.Errorf("%s lists no repository; check that the token can read them", from.label)
+	}
 	var pushed []string
+	for _, r := range gone {
+		if s := r.get(); s.Pushed {
+			pushed = append(pushed, s.Name)
+		}
+	}
+	if len(pushed) > m.config.MaxDelete {
+		return fmt.Errorf("%d repositories have left their list, folder or organisation, such as %s; none is deleted until --max-delete is at least that", len(pushed), slices.Min(pushed))
+	}
+	return nil
+}
+
+// goneBySource lists the repositories that each source has had, and that none lists now.
+func (m *Mirror) goneBySource(p *plan) map[*source][]*record {
+	gone := map[*source][]*record{}
 	wanted := map[string][]gitpush.Origin{}
 	if len(p.unlisted) > 0 {
 		for _, t := range p.targets {
@@ -27,8 +67,8 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		}
 	}
 	for _, r := range p.unlisted {
-		s := r.get()
-		if s.Left || slices.ContainsFunc(m.sources, func(from *source) bool { return from.single && from.dir == filepath.Dir(r.path) }) {
+		s, from := r.get(), m.homeOf(r)
+		if s.Left || from.single {
 			continue
 		}
 		// Another source may still have it, as an organisation has a URL that was also in a list.
@@ -37,20 +77,14 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		}
 		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
 		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
-			if s.Name != "" && !r.absent.Load() {
+			if s.Name != "" && !r.absent.Load() && from.err == nil {
 				m.config.Log.Warn("its folder is now left out, or is no repository, so it isn't updated; give its path, or use 'spur repo delete'", "repo", s.Name, "path", s.Path)
 			}
 			continue
 		}
-		gone = append(gone, r)
-		if s.Pushed {
-			pushed = append(pushed, s.Name)
-		}
+		gone[from] = append(gone[from], r)
 	}
-	if len(pushed) > m.config.MaxDelete {
-		return nil, fmt.Errorf("%d repositories have left their list, folder or organisation, such as %s; none is deleted until --max-delete is at least that", len(pushed), slices.Min(pushed))
-	}
-	return gone, nil
+	return gone
 }
 
 // isOwn reports an origin that one of this mirror's sources pushed.

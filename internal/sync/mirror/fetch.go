@@ -117,7 +117,7 @@ func (c clone) remoteHead(ctx context.Context) (_ git.Branch, commit string, err
 // branchOfHead returns the branch that HEAD names in a listing of refs, or "" if that doesn't say.
 func branchOfHead(listing string) string {
 	for line := range strings.Lines(listing) {
-		if fields := strings.Fields(line); len(fields) == 3 && fields[0] == "ref:" && fields[2] == "HEAD" {
+		if fields := git.Words(line); len(fields) == 3 && fields[0] == "ref:" && fields[2] == "HEAD" {
 			return fields[1]
 		}
 	}

@@ -11,6 +11,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -46,9 +48,11 @@ type Config struct {
 	Public bool
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
-	// MaxDelete is the most repositories that may leave at once. If more do, all stay.
+	// MaxDelete is the most repositories that may leave one source at once. If more do, they all stay.
 	MaxDelete int
-	Log       *slog.Logger
+	// StaleAfter is how long a repository may go unchecked before the server calls it stale. Zero means api.DefaultStaleAfter.
+	StaleAfter time.Duration
+	Log        *slog.Logger
 }
 
 // Mirror is safe for concurrent use, but passes must not overlap.
@@ -102,39 +106,69 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 		}
 	}
 	if err := m.start(); err != nil {
-		defer m.Close()
-		return nil, errors.Join(err, m.followAccessUnlisted())
+		m.Close()
+		return nil, err
 	}
 	return m, nil
 }
 
-// start loads the records, and makes the first plan.
+// start makes the first plan. If no source can be read, it makes private what has closed, and fails.
 func (m *Mirror) start() error {
-	listed, err := listTargets(m.sources)
-	if err := errors.Join(err, m.listingErrors()); err != nil {
+	if err := m.adoptPlan(m.listSources(m.sources)); err != nil {
 		return err
 	}
-	var newOrgs []*source
+	var failures error
 	for _, s := range m.sources {
-		if err := upgradeMarks(s, listed); err != nil {
-			return err
+		if s.err == nil {
+			return nil
 		}
-		if err := removeProbes(s.dir); err != nil {
-			return err
-		}
-		records, err := loadRecords(s.dir)
-		if err != nil {
-			return err
-		}
-		m.records.add(records...)
-		if s.org != nil && len(records) == 0 {
+		failures = errors.Join(failures, s.err)
+	}
+	leaving, err := m.replan(nil)
+	m.jobs.finish(leaving)
+	return errors.Join(failures, err, m.report(m.jobs.ctx))
+}
+
+// listSources reads some sources again, side by side, and returns the targets of all.
+func (m *Mirror) listSources(again []*source) []target {
+	var readers errgroup.Group
+	readers.SetLimit(sourcesAtOnce)
+	for _, s := range again {
+		readers.Go(func() error {
+			s.read()
+			return nil
+		})
+	}
+	_ = readers.Wait() // Each source keeps its own error.
+	listed := listTargets(m.sources)
+	var newOrgs []*source
+	for _, s := range again {
+		s.err = errors.Join(s.err, m.load(s, listed))
+		if s.org != nil && s.err == nil && s.isNew {
 			newOrgs = append(newOrgs, s)
 		}
 	}
-	if err := m.recallFormerNames(m.jobs.ctx, newOrgs, listed); err != nil {
-		return err
+	err := m.recallFormerNames(m.jobs.ctx, newOrgs, listed)
+	for _, s := range newOrgs {
+		s.err, s.isNew = err, err != nil
 	}
-	return m.adoptPlan(listed)
+	return slices.DeleteFunc(listed, func(t target) bool { return !t.from.isLoaded || t.from.isNew })
+}
+
+// load reads a source's records, until that has succeeded while the source could be read too.
+func (m *Mirror) load(s *source, listed []target) error {
+	if s.isLoaded {
+		return nil
+	}
+	if s.err == nil {
+		if err := errors.Join(upgradeMarks(s, listed), removeProbes(s.dir)); err != nil {
+			return err
+		}
+	}
+	records, err := loadRecords(s.dir)
+	m.records.add(records...)
+	s.isLoaded, s.isNew = err == nil && s.err == nil, s.org != nil && len(records) == 0
+	return err
 }
 
 func (m *Mirror) adoptPlan(listed []target) error {
@@ -142,7 +176,6 @@ func (m *Mirror) adoptPlan(listed []target) error {
 	if err != nil {
 		return err
 	}
-	p.unlisted = slices.DeleteFunc(p.unlisted, m.awaitsListing)
 	err = noteListings(p)
 	m.plan.Store(p)
 	return err
@@ -181,6 +214,9 @@ func (m *Mirror) Once() error {
 	if err := m.jobs.wait(); err != nil {
 		return err
 	}
+	if err := m.report(m.jobs.ctx); err != nil {
+		m.fail("the server can't be told how fresh its mirrors are", err)
+	}
 	if failed := m.failures.Load() - before; failed > 0 {
 		return fmt.Errorf("not everything is in step; failures logged: %d", failed)
 	}
@@ -191,6 +227,9 @@ func (m *Mirror) Once() error {
 func (m *Mirror) Run(every time.Duration) {
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { m.keepReporting(m.jobs.ctx, every) })
 	for {
 		m.pass()
 		select {
@@ -246,66 +285,52 @@ func (m *Mirror) latestJobs(records []*record) iter.Seq[job] {
 
 // withdrawDeparted makes a new plan, and deals with the repositories that it lacks.
 func (m *Mirror) withdrawDeparted() {
-	leaving, err := m.replan()
-	if err != nil && m.jobs.ctx.Err() == nil {
-		m.failures.Add(1)
-		m.config.Log.Error("deleting nothing in this pass", "error", err)
-	}
-	if err := m.listingErrors(); err != nil && m.jobs.ctx.Err() == nil {
-		m.failures.Add(1)
-		m.config.Log.Error("keeping to an organisation's last listing", "error", err)
+	leaving, err := m.replan(m.listSources(m.sources))
+	if err != nil {
+		m.fail("deleting nothing in this pass", err)
 	}
 	m.jobs.finish(leaving)
 }
 
-// replan reads the sources again, and returns jobs for what has left them, with an
-// error if nothing may be deleted. If a list or a folder can't be read, the last plan stays.
-// An organisation that can't be listed keeps its last listing, and holds back no other source.
-func (m *Mirror) replan() ([]job, error) {
-	listed, err := listTargets(m.sources)
-	if err == nil {
-		err = m.adoptPlan(listed)
+// fail logs and counts a failure, unless the mirror is being stopped.
+func (m *Mirror) fail(consequence string, err error) {
+	if m.jobs.ctx.Err() == nil {
+		m.failures.Add(1)
+		m.config.Log.Error(consequence, "error", err)
 	}
-	if err != nil {
+}
+
+// replan compares the sources' targets with the server, and returns jobs for the repositories that no source has.
+func (m *Mirror) replan(listed []target) ([]job, error) {
+	if err := m.adoptPlan(listed); err != nil {
 		m.privateCommits.Store(nil)
 		return nil, err
 	}
-	mended, err := m.compare(m.jobs.ctx, m.plan.Load())
-	if err != nil && m.jobs.ctx.Err() == nil {
-		m.failures.Add(1)
-		m.config.Log.Error("the server may have repositories that nothing follows", "error", err)
+	c, err := m.compare(m.jobs.ctx, m.plan.Load())
+	if err != nil {
+		m.fail("the server may have repositories that nothing follows", err)
 	}
-	if mended {
+	if c != nil && c.mended {
 		if err := m.adoptPlan(listed); err != nil {
 			return nil, err
 		}
 	}
-	p := m.plan.Load()
-	if len(p.missing()) > 0 {
+	if again := m.orgsToListAgain(m.plan.Load()); len(again) > 0 {
 		// A listing can skip a repository when its pages shift, so it must be missing from two.
-		again, err := listTargets(m.sources)
-		if err != nil {
+		second := m.listSources(again)
+		if err := m.adoptPlan(append(second, skipped(listed, second)...)); err != nil {
 			return nil, err
 		}
-		if err := m.adoptPlan(append(again, skipped(listed, again)...)); err != nil {
-			return nil, err
-		}
-		p = m.plan.Load()
 	}
+	p := m.plan.Load()
 	if err := m.noteSharedListings(p); err != nil {
 		return nil, err
 	}
-	gone, err := m.departures(p)
-	if org := m.emptyOrg(); org != nil {
-		err = fmt.Errorf("%s lists no repository; check that the token can read them", org.label)
+	if c != nil {
+		c.beginReports(p)
 	}
-	if err != nil {
-		return recordJobs(slices.DeleteFunc(slices.Clone(p.unlisted), hasLeft), m.hold), err
-	}
-	return recordJobs(gone, m.withdraw), nil
+	return m.departures(p), nil
 }
-
-func hasLeft(r *record) bool { return r.get().Left }
 
 func recordJobs(records []*record, do func(context.Context, *record) error) []job {
 	var jobs []job
@@ -317,7 +342,12 @@ func recordJobs(records []*record, do func(context.Context, *record) error) []jo
 }
 
 func (m *Mirror) syncJob(t target) job {
-	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error { return m.sync(ctx, t) }}
+	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error {
+		began := time.Now()
+		err := m.sync(ctx, t)
+		t.from.health.noteCheck(cmp.Or(t.record.get().Name, t.name), began, err)
+		return err
+	}}
 }
 
 func (m *Mirror) failed(j job, err error) {

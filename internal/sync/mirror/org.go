@@ -53,16 +53,7 @@ func (s *source) covers(place string) bool {
 
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
 	s := &source{label: org.String(), org: org}
-	var last []target
-	s.list = func() ([]target, error) {
-		targets, err := readOrg(ctx, org)
-		s.listingError = err
-		if err == nil {
-			last, s.listsNothing = targets, len(targets) == 0
-			s.noteSSHFolders(targets)
-		}
-		return last, nil
-	}
+	s.list = func() ([]target, error) { return readOrg(ctx, org) }
 	s.locate(config)
 	return s
 }
@@ -85,30 +76,28 @@ func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
 	return targets, nil
 }
 
-// listingErrors says which organisations' newest listings failed, and why.
-func (m *Mirror) listingErrors() (err error) {
-	for _, s := range m.sources {
-		err = errors.Join(err, s.listingError)
+// homeOf returns the source that should list a record.
+func (m *Mirror) homeOf(r *record) *source {
+	if from := r.heldTo.Load(); from != nil {
+		return from
 	}
-	return err
-}
-
-// awaitsListing reports a record of an organisation whose newest listing failed. Its absence proves nothing.
-func (m *Mirror) awaitsListing(r *record) bool {
-	return slices.ContainsFunc(m.sources, func(s *source) bool {
-		if s.listingError == nil {
-			return false
+	home := m.sources[slices.IndexFunc(m.sources, func(s *source) bool { return s.dir == filepath.Dir(r.path) })]
+	// A repository that has moved here from another organisation keeps its record in that one's folder.
+	if known := r.get(); known.HostID != "" && !home.covers(known.Place) {
+		for _, s := range m.sources {
+			if s.covers(known.Place) {
+				return s
+			}
 		}
-		// A repository that has moved here from another organisation keeps its record in that one's folder.
-		return s.covers(r.get().Place) || filepath.Dir(r.path) == s.dir
-	})
+	}
+	return home
 }
 
 // noteListings saves each listed repository's id and visibility, as a webhook would.
 func noteListings(p *plan) error {
 	var err error
 	for _, t := range p.targets {
-		if t.listed != nil && t.from.listingError == nil {
+		if t.listed != nil && t.from.err == nil {
 			err = errors.Join(err, t.record.update(func(s *state) {
 				s.HostID, s.Host.ID = t.listed.id(), t.listed.id()
 				s.Host.noteVisibility(t.listed.Private)
@@ -118,25 +107,15 @@ func noteListings(p *plan) error {
 	return err
 }
 
-// emptyOrg returns an organisation that lists no repository, if there is one.
-func (m *Mirror) emptyOrg() *source {
-	for _, s := range m.sources {
-		if s.listsNothing {
-			return s
+// orgsToListAgain returns the organisations that can be listed, if one has ceased to list a repository.
+func (m *Mirror) orgsToListAgain(p *plan) (orgs []*source) {
+	for _, r := range p.unlisted {
+		if s := r.get(); s.HostID != "" && !s.Left && m.homeOf(r).err == nil {
+			// It may have moved to any of the others, after that one was listed.
+			return slices.DeleteFunc(slices.Clone(m.sources), func(s *source) bool { return s.org == nil || s.err != nil })
 		}
 	}
 	return nil
-}
-
-// missing returns the records of the repositories that their organisation has ceased to list.
-func (p *plan) missing() []*record {
-	var records []*record
-	for _, r := range p.unlisted {
-		if s := r.get(); s.HostID != "" && !s.Left {
-			records = append(records, r)
-		}
-	}
-	return records
 }
 
 // skipped returns the targets that only the first of two listings has.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -21,20 +22,15 @@ type plan struct {
 	moved []*record
 }
 
-// listTargets fails as a whole, so that nothing is deleted for a list that was only partly understood.
-func listTargets(sources []*source) ([]target, error) {
-	var all []target
+// listTargets joins the sources' last listings. A source that gives a name which an earlier one has given to another URL fails.
+func listTargets(sources []*source) (all []target) {
 	seen, named := map[string]int{}, map[string]target{}
 	for _, s := range sources {
-		targets, err := s.list()
-		if err != nil {
-			return nil, err
+		if err := checkNames(s.targets, named); err != nil {
+			s.err = err
+			continue
 		}
-		if len(targets) == 0 && s.org == nil {
-			// An unmounted volume and a list that is being rewritten look like this too.
-			return nil, fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
-		}
-		for _, t := range targets {
+		for _, t := range s.targets {
 			// Two hosts under one name, at different paths, give out the same ids.
 			id := fmt.Sprint(t.id(), "\n", t.created())
 			if first, isRepeat := seen[id]; isRepeat {
@@ -43,17 +39,30 @@ func listTargets(sources []*source) ([]target, error) {
 				continue
 			}
 			seen[id] = len(all)
-			if other, taken := named[strings.ToLower(t.name)]; taken && t.named {
-				return nil, errSameName(other, t)
-			}
-			if t.named {
-				named[strings.ToLower(t.name)] = t
-			}
 			t.from = s
 			all = append(all, t)
 		}
 	}
-	return all, nil
+	return all
+}
+
+// checkNames adds the names that a list gives to those that are taken, unless that would give one to two URLs.
+func checkNames(targets []target, taken map[string]target) error {
+	own := map[string]target{}
+	for _, t := range targets {
+		if !t.named {
+			continue
+		}
+		name := strings.ToLower(t.name)
+		for _, other := range []target{taken[name], own[name]} {
+			if other.named && other.key() != t.key() {
+				return errSameName(other, t)
+			}
+		}
+		own[name] = t
+	}
+	maps.Copy(taken, own)
+	return nil
 }
 
 func errSameName(a, b target) error {

@@ -14,12 +14,14 @@ func planOf(t *testing.T, list string) (map[string]string, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "urls")
 	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
-	targets, err := listTargets([]*source{{list: func() ([]target, error) { return readList(path) }}})
+	from := &source{list: func() ([]target, error) { return readList(path) }}
+	from.read()
+	targets := listTargets([]*source{from})
 	urls := map[string]string{}
 	for _, target := range targets {
 		urls[target.name] = target.origin()
 	}
-	return urls, err
+	return urls, from.err
 }
 
 func TestList(t *testing.T) {
@@ -66,10 +68,9 @@ func TestTwoHostsUnderOneNameMayShareAnID(t *testing.T) {
 		r, err := parseRemote("https://git.example/" + path)
 		require.NoError(t, err)
 		listed := &listing{Repo: forge.Repo{ID: 1, Created: int64(created + 1)}}
-		sources = append(sources, &source{dir: t.TempDir(), list: only(target{name: path, remote: r, listed: listed})})
+		sources = append(sources, &source{dir: t.TempDir(), targets: []target{{name: path, remote: r, listed: listed}}})
 	}
-	targets, err := listTargets(sources)
-	require.NoError(t, err)
+	targets := listTargets(sources)
 	records := &ledger{records: map[string]*record{}}
 	for range 2 {
 		p, err := makePlan(targets, records)

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -103,6 +104,8 @@ type record struct {
 	path string
 	// absent says that the server's list had neither its repository nor one that it may have been renamed to.
 	absent atomic.Bool
+	// heldTo is the source that the server holds to its repository, if that is one of this mirror's.
+	heldTo atomic.Pointer[source]
 
 	mu    sync.Mutex
 	state state
@@ -219,7 +222,7 @@ func (l *ledger) add(records ...*record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range records {
-		l.records[r.path] = r
+		l.records[r.path] = cmp.Or(l.records[r.path], r)
 	}
 }
 

@@ -100,8 +100,6 @@ func (r *remote) parseURL(text string) error {
 	return nil
 }
 
-func (r remote) isHTTP() bool { return r.scheme == "http" || r.scheme == "https" }
-
 func (r remote) isSSH() bool { return r.scheme == "ssh" }
 
 // address is the host, with its port if that is unusual. It is empty for a folder on this machine.

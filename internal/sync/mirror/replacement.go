@@ -84,7 +84,7 @@ func (s *step) isOpenToAll() bool {
 	switch {
 	case known.Host.Private, s.remote.isSSH():
 		return false
-	case s.remote.isHTTP():
+	case s.remote.host != "":
 		return known.Access == forge.Anyone
 	}
 	return s.config.Public

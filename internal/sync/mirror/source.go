@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxList holds a million URLs.
 	maxList = 128 << 20
+	// sourcesAtOnce is how many sources must hang before they hold up the reading of another.
+	sourcesAtOnce = 16
 	// lockSuffix makes the name of a source's lock from that of its folder.
 	lockSuffix = ".lock"
 )
@@ -37,13 +40,16 @@ type source struct {
 	list func() ([]target, error)
 	// single says that it is one repository, which therefore never leaves it.
 	single bool
-	// org is set if it is an organisation, which its host lists. listsNothing says that its last listing was empty.
-	org          *forge.Org
-	listsNothing bool
+	// targets are from the last time that it could be read, and err is why it couldn't be the last time that was tried.
+	targets []target
+	err     error
+	// isLoaded says that its records have been read, and isNew that it is an organisation whose former names have yet to be looked for.
+	isLoaded, isNew bool
+	health          health
+	// org is set if it is an organisation, which its host lists.
+	org *forge.Org
 	// sshFolders has the sshKey, with a slash at its end, of each path under which ssh has been known to reach an organisation's repositories.
 	sshFolders map[string]bool
-	// listingError is why an organisation's newest listing failed. list then returns the one before it.
-	listingError error
 	// warnedOfTwin is set once the user has heard of a source with the same label on another machine.
 	warnedOfTwin atomic.Bool
 	// lookedForLeftOut is set once a folder has been searched for repositories that it leaves out.
@@ -89,7 +95,27 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 	return s, nil
 }
 
-// failing is the list of a source that can't be read. The mirror won't start, but first makes private what has closed.
+// read lists the source again. If that fails, it keeps its last listing.
+func (s *source) read() {
+	targets, err := s.list()
+	if err == nil && len(targets) == 0 && s.org == nil {
+		// An unmounted volume and a list that is being rewritten look like this too.
+		err = fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
+	}
+	s.err = cmp.Or(err, checkNames(targets, map[string]target{}))
+	if s.err != nil {
+		return
+	}
+	s.targets = targets
+	if s.org != nil {
+		s.noteSSHFolders(targets)
+	}
+}
+
+// syncName is the name under which it reports to the server.
+func (s *source) syncName() string { return s.id + *s.runner.Load() }
+
+// failing is the list of a source that can't be read.
 func failing(err error) func() ([]target, error) {
 	return func() ([]target, error) { return nil, err }
 }

@@ -117,13 +117,16 @@ func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
 	if withdrawn, err := s.obeyDeletion(ctx, fetchErr == nil); withdrawn || err != nil {
 		return false, err
 	}
+	// A fetch with no login fails once the remote has turned private, so this goes on after a failure.
+	fetched := ""
+	if fetchErr == nil {
+		fetched, _ = clone.Head(ctx) // If the clone can't be read, the push says so.
+	}
 	var accessErr error
-	if s.remote.isHTTP() {
-		// A fetch with no login fails once the remote has turned private, so this goes on after a failure.
-		fetched := ""
-		if fetchErr == nil {
-			fetched, _ = clone.Head(ctx) // If the clone can't be read, the push says so.
-		}
+	switch {
+	case s.remote.isSSH():
+		s.undecided, accessErr = s.followSSHAccess(ctx, fetched)
+	case s.remote.host != "":
 		s.undecided, accessErr = s.followAccess(ctx, s.record, s.id, s.remote.url, fetched)
 	}
 	if err := cmp.Or(fetchErr, accessErr); err != nil {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // upgrade turns a record of format 2 into one of format 3. In format 2, a repository that was public
@@ -91,7 +93,7 @@ func remoteOfMark(clone string, candidates []target) string {
 	}
 	// FETCH_HEAD has "COMMIT\t\tURL", or "COMMIT\t\tbranch 'NAME' of URL".
 	fetched, _ := os.ReadFile(filepath.Join(clone, "FETCH_HEAD")) // An empty remote was never fetched.
-	if words := strings.Fields(string(fetched)); len(words) > 1 {
+	if words := git.Words(string(fetched)); len(words) > 1 {
 		if from, err := parseRemote(words[len(words)-1]); err == nil {
 			return from.key()
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/url"
 	"strings"
 	"time"
 
@@ -162,19 +163,47 @@ func (m *Mirror) followAccess(ctx context.Context, r *record, id gitpush.Identit
 	if undecided != nil {
 		return undecided, nil
 	}
+	return nil, m.obeyAccess(ctx, r, id, gitURL, fetched, now)
+}
+
+func (m *Mirror) obeyAccess(ctx context.Context, r *record, id gitpush.Identity, gitURL, fetched string, now forge.Access) error {
 	if err := r.update(func(s *state) { s.noteAccess(gitURL, now) }); err != nil {
-		return nil, err
+		return err
 	}
 	if now == forge.Absent && fetched == "" {
-		return nil, m.beginOutage(ctx, r, id)
+		return m.beginOutage(ctx, r, id)
 	}
 	if fetched != "" || now == forge.Login {
 		if err := m.endOutage(ctx, r, id, fetched); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	_, err = m.followVisibility(ctx, r, id)
-	return nil, err
+	_, err := m.followVisibility(ctx, r, id)
+	return err
+}
+
+// followSSHAccess is followAccess for a remote that is reached by ssh, which always has a login. So it counts as closed, unless
+// anyone can fetch it from the web: at the address that its host lists, that it was mirrored from before, or that its path suggests.
+func (s *step) followSSHAccess(ctx context.Context, fetched string) (undecided, err error) {
+	known := s.record.get()
+	if l := s.onHost(); l != nil {
+		known.URL = l.org.PageURL(l.Path) + ".git"
+	}
+	if strings.Contains(known.URL, "://") {
+		return s.followAccess(ctx, s.record, s.id, known.URL, fetched)
+	}
+	repo, err := s.lookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Many ssh hosts have no web server, so the guess is tried only where it could keep a repository public.
+	if repo != nil && repo.Public && s.remote.account == "" && !known.Host.Private {
+		guess := (&url.URL{Scheme: "https", Host: s.remote.host, Path: s.remote.path + ".git"}).String()
+		if now, _ := forge.TryAccess(ctx, guess); now == forge.Anyone {
+			return nil, s.obeyAccess(ctx, s.record, s.id, guess, fetched, now)
+		}
+	}
+	return nil, s.obeyAccess(ctx, s.record, s.id, "", fetched, forge.Login)
 }
 
 // beginOutage makes private a repository whose remote may only be away, so that endOutage can undo it.
@@ -215,48 +244,6 @@ func (m *Mirror) endOutage(ctx context.Context, r *record, id gitpush.Identity, 
 		m.config.Log.Info("public again, as its remote is back unchanged", "repo", repo.Name)
 	}
 	return r.update(func(s *state) { s.HiddenVersion = "" })
-}
-
-// followAccessUnlisted is followAccess from the records and the server alone, for a mirror that can't start. A list
-// may have a bad line for long, and an organisation that has turned private can't be listed with no token.
-func (m *Mirror) followAccessUnlisted() error {
-	var jobs []job
-	public, failures := m.publicRepos()
-	for _, from := range m.sources {
-		records, _ := loadRecords(from.dir) // The start reports a damaged one. Stand-ins do for them.
-		records = append(records, standIns(public[from], records)...)
-		jobs = append(jobs, recordJobs(records, func(ctx context.Context, r *record) error { return m.followAccessOf(ctx, r, from) })...)
-	}
-	m.jobs.finish(jobs)
-	return failures
-}
-
-// publicRepos returns the server's public repositories, by the source that pushed them.
-func (m *Mirror) publicRepos() (map[*source][]api.Repo, error) {
-	public := map[*source][]api.Repo{}
-	for repo, err := range m.config.Client.Repos(m.jobs.ctx) {
-		if err != nil {
-			return public, err
-		}
-		if from := m.sourceOf(gitpush.ParseOrigin(repo.Source)); from != nil && repo.Public {
-			public[from] = append(public[from], repo)
-		}
-	}
-	return public, nil
-}
-
-// standIns returns a record, which is never saved, for each repository that has none.
-func standIns(repos []api.Repo, records []*record) (made []*record) {
-	recorded := map[string]bool{}
-	for _, r := range records {
-		recorded[strings.ToLower(r.get().Name)] = true
-	}
-	for _, repo := range repos {
-		if origin := gitpush.ParseOrigin(repo.Source); !recorded[strings.ToLower(repo.Name)] {
-			made = append(made, &record{state: state{Key: origin.Place, Name: repo.Name, Place: origin.Place, URL: urlOf(origin.Place)}})
-		}
-	}
-	return made
 }
 
 // urlOf is the URL of a place, less the scheme, which a place doesn't keep. It is "" for a folder, or one in an ssh account.

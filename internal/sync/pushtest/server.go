@@ -44,6 +44,8 @@ type Server struct {
 	t     testing.TB
 	mu    sync.Mutex
 	repos map[string]*repo
+	// reports has the last report of each sync, by its source.
+	reports map[string]api.SyncReport
 	// former holds the names that repositories have lost.
 	former []formerName
 	// restores counts the backups that were put back. Each makes the epoch jump.
@@ -67,11 +69,12 @@ type repo struct {
 
 // NewServer starts a server that ends with the test.
 func NewServer(t testing.TB) *Server {
-	s := &Server{t: t, repos: map[string]*repo{}}
+	s := &Server{t: t, repos: map[string]*repo{}, reports: map[string]api.SyncReport{}}
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("GET /api/v1/repos", s.handle(s.list))
 	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
+	mux.Handle("PUT /api/v1/syncs/{name}", s.handle(s.reportSync))
 	cluster := rand.Text()
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
 		return api.SearchResponse{Snapshot: fmt.Sprintf("%s-%d-0", cluster, 1+s.restores*wire.GenerationGap)}, nil

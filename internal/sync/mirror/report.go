@@ -1,0 +1,201 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/internal/base/wait"
+)
+
+// reportWithin is the longest that news waits before the server is told.
+const reportWithin = 5 * time.Second
+
+// health is what one source tells the server, so that the server can say which mirrors are stale. It is safe for concurrent use.
+//
+// Nothing of it is saved. Each pass begins from the server's list, which says which repositories the server holds this
+// source to, and when each was last checked. So a repository that keeps failing goes on ageing through a restart.
+type health struct {
+	mu sync.Mutex
+	// name is the sync's on the server. It is empty until a pass has read the server's list.
+	name string
+	// failure is why the source can't be read, or why nothing that has left it is deleted.
+	failure string
+	// checks are by the repositories' names, in lower case.
+	checks map[string]*check
+	// sent is the last report of this pass that the server took.
+	sent *api.SyncReport
+}
+
+// check is the outcome of the looks at one repository.
+type check struct {
+	repo string
+	// passed is when the last successful look began, or zero. failure is set if the newest one failed.
+	passed  time.Time
+	failure string
+	// isHeld says that the server holds this source to the repository, and shouldBeHeld that it is this source's.
+	isHeld, shouldBeHeld bool
+}
+
+// begin starts a pass. wanted has the repositories of the source by name, with nil for
+// those that the server lacks, and held names all that the server holds the source to.
+func (h *health) begin(name string, wanted map[string]*api.Repo, held []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	checks := map[string]*check{}
+	for _, repo := range held {
+		checks[strings.ToLower(repo)] = &check{repo: repo, isHeld: true}
+	}
+	for repo, onServer := range wanted {
+		c := cmp.Or(h.checks[strings.ToLower(repo)], &check{repo: repo})
+		c.isHeld, c.shouldBeHeld = false, false
+		if onServer != nil {
+			// Another sync's repository is taken only by a check that passes.
+			c.isHeld, c.shouldBeHeld = onServer.Sync == name, onServer.Sync == name || onServer.Sync == ""
+			c.passed = cmp.Or(c.passed, onServer.LastChecked)
+		}
+		checks[strings.ToLower(repo)] = c
+	}
+	h.name, h.checks, h.sent = name, checks, nil
+}
+
+// noteSource saves the trouble of the source itself, which may be nil.
+func (h *health) noteSource(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failure = brief(err)
+}
+
+// noteCheck saves the outcome of a look at a repository.
+func (h *health) noteCheck(repo string, began time.Time, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.checks == nil {
+		h.checks = map[string]*check{}
+	}
+	c := cmp.Or(h.checks[strings.ToLower(repo)], &check{repo: repo})
+	c.failure = brief(err)
+	if err == nil {
+		c.passed, c.shouldBeHeld = began, true
+	}
+	h.checks[strings.ToLower(repo)] = c
+}
+
+// noteWithdrawal saves the outcome of taking a repository out of the index.
+func (h *health) noteWithdrawal(repo string, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c := h.checks[strings.ToLower(repo)]; c != nil {
+		c.failure, c.shouldBeHeld = brief(err), c.shouldBeHeld && err != nil
+	}
+}
+
+// brief returns an error as one line that fits a report.
+func brief(err error) string {
+	if err == nil {
+		return ""
+	}
+	line := strings.ReplaceAll(err.Error(), "\n", "; ")
+	return strings.ToValidUTF8(line[:min(len(line), api.MaxSyncErrorBytes)], "")
+}
+
+// next returns the report to send now, or nil if the server has it.
+func (h *health) next(now time.Time, staleAfter time.Duration) (name string, _ *api.SyncReport) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var checks []check
+	for _, c := range h.checks {
+		checks = append(checks, *c)
+	}
+	report := summarise(checks, now.Add(-staleAfter/2))
+	report.Error, report.StaleAfterSeconds = h.failure, staleAfter.Seconds()
+	if h.name == "" || reflect.DeepEqual(report, h.sent) {
+		return "", nil
+	}
+	return h.name, report
+}
+
+// summarise lists the checks that fail or are overdue, the oldest first, and gives one time for all the
+// rest. If too many fail to be listed, that time covers the others too. So no repository looks fresher than it is.
+func summarise(checks []check, overdueBefore time.Time) *api.SyncReport {
+	slices.SortFunc(checks, func(a, b check) int { return cmp.Or(a.passed.Compare(b.passed), cmp.Compare(a.repo, b.repo)) })
+	report := &api.SyncReport{}
+	var rest []time.Time
+	for _, c := range checks {
+		isException := c.failure != "" || (c.shouldBeHeld && c.passed.Before(overdueBefore))
+		if isException && len(report.Failing) < api.MaxSyncList {
+			report.Failing = append(report.Failing, api.SyncFailure{Repo: c.repo, LastChecked: c.passed, Error: c.failure})
+		} else if c.shouldBeHeld {
+			rest = append(rest, c.passed)
+		}
+		switch {
+		case len(report.Add)+len(report.Remove) == api.MaxSyncList:
+		case c.shouldBeHeld && !c.isHeld:
+			report.Add = append(report.Add, c.repo)
+		case !c.shouldBeHeld && c.isHeld:
+			report.Remove = append(report.Remove, c.repo)
+		}
+	}
+	if len(rest) > 0 {
+		report.LastChecked = rest[0]
+	}
+	return report
+}
+
+func (h *health) noteSent(report *api.SyncReport) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i, repo := range slices.Concat(report.Add, report.Remove) {
+		if c := h.checks[strings.ToLower(repo)]; c != nil {
+			c.isHeld = i < len(report.Add)
+		}
+	}
+	h.sent = new(*report)
+	h.sent.Add, h.sent.Remove = nil, nil
+}
+
+// report tells the server what has changed in each source's health.
+func (m *Mirror) report(ctx context.Context) (failures error) {
+	for _, s := range m.sources {
+		if err := m.reportOn(ctx, s); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", s.label, err))
+		}
+	}
+	return failures
+}
+
+func (m *Mirror) reportOn(ctx context.Context, s *source) error {
+	for {
+		name, report := s.health.next(time.Now(), cmp.Or(m.config.StaleAfter, api.DefaultStaleAfter))
+		if report == nil {
+			return nil
+		}
+		labelled := *report
+		labelled.Source = terminal.Safe(s.label)
+		if err := m.config.Client.ReportSync(ctx, name, labelled); err != nil {
+			return err
+		}
+		s.health.noteSent(report)
+		if len(report.Add)+len(report.Remove) < api.MaxSyncList {
+			return nil
+		}
+	}
+}
+
+// keepReporting runs beside the passes, so that a pass that hangs on one host doesn't make the others' mirrors look stale.
+func (m *Mirror) keepReporting(ctx context.Context, every time.Duration) {
+	for wait.Sleep(ctx, min(every/2, reportWithin)) {
+		if err := m.report(ctx); err != nil && ctx.Err() == nil {
+			m.fail("the server can't be told how fresh its mirrors are", err)
+			wait.Sleep(ctx, every)
+		}
+	}
+}
