@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [A glob that works in ripgrep matched nothing, in silence](globs-of-ripgrep-matched-nothing.md)
+
 
 ## Up to d26cf91
 

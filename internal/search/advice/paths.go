@@ -11,7 +11,6 @@ import (
 var (
 	pathRegexSigns = regexp.MustCompile(`\\[.wdb/]\W|\\\.\w+(?:\$|\)|\||$)|\\\.\(|^\^|\$$|^\.\*[^/]*[./]|/\.\*/|\.\+|\(.*\|.*\)`)
 	extensionGroup = regexp.MustCompile(`^(?:[\w/*]*/)?\*\.\([\w|]+\)$`)
-	letterClass    = regexp.MustCompile(`\[(\w+)\]`)
 	lineNumber     = regexp.MustCompile(`^(.*\.\w+)(?::\d+(?::\d+)?:?|#L\d+(?:-L\d+)?|\(\d+(?:,\d+)?\))$`)
 	absolutePath   = regexp.MustCompile(`^(?:/(?:home|Users)/|[A-Za-z]:[/\\]).*[^/\\]$`)
 	relativeStart  = regexp.MustCompile(`^(?:\.\.?/)+`)
@@ -55,25 +54,8 @@ func wrongPath(r *review, i int) *finding {
 		return nil
 	case strings.ContainsAny(value, ",|") && !strings.Contains(value, "{"):
 		return listedPaths(t)
-	case !query.HasWildcard(value):
-		return nil
-	case strings.HasSuffix(value, "/"):
-		return mend(likely, "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**.", value+"**")
-	case strings.Contains(value, ".[") && letterClass.MatchString(value):
-		either := func(class string) string {
-			return "{" + strings.Join(strings.Split(strings.Trim(class, "[]"), ""), ",") + "}"
-		}
-		return mend(likely, "A glob has no [ab]. Write {a,b}.", letterClass.ReplaceAllStringFunc(value, either))
-	case strings.Contains(value, "*.{") && !strings.Contains(value, ",") && strings.HasSuffix(value, "}"):
-		return mend(likely, "Braces make a choice only if they hold a comma.", strings.NewReplacer("{", "", "}", "").Replace(value))
-	case strings.HasSuffix(value, "**"):
-		return nil
-	case strings.HasSuffix(value, "*"):
-		return mend(guess, "* stays in one folder, and ** crosses them.", value+"*")
-	case !strings.Contains(value[strings.LastIndex(value, "/")+1:], "."):
-		return mend(guess, "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**.", value+"/**")
 	}
-	return nil
+	return wrongGlob(r, t)
 }
 
 // anchored writes a path with a leading slash so that it isn't read as a regex or split at a space.
