@@ -107,7 +107,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No backup has succeeded for over a day.
-          description: Run `spur backup` by hand; it says why it fails. If it succeeds, check that it names the store that the cluster now has. This never fires for a cluster that has had no backup and no restore.
+          description: Run `spur backup` by hand; it says why it fails. If it succeeds, check that its keys may write to the store. This never fires for a cluster that has had no backup and no restore.
       - alert: SpurStoreShared
         expr: spur_catalog_store_shared > 0
         labels: {severity: page}

@@ -19,6 +19,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
 | [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's |
+| [what-proves-a-store](what-proves-a-store.md) | Why a clean stop proves nothing, and why a copy is listed in full |
 | [read-not-run-gateways](read-not-run-gateways.md) | What became of the faults under stress and on a search's way that a review had only read, or seen once |
 | [read-not-run-store](read-not-run-store.md) | What became of the faults in the log and the store that a review had only read |
 | [read-not-run-shards](read-not-run-shards.md) | The same for shards |

@@ -76,7 +76,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
 	}
 	if s.BackupStale {
-		table.row("backup", "stale: the newest is from "+humanize.Time(s.LastBackup)+"; `spur backup` says why it fails, unless it names another store")
+		table.row("backup", "stale: the newest is from "+humanize.Time(s.LastBackup)+"; `spur backup` says why it fails")
 	} else if !s.LastBackup.IsZero() {
 		table.row("backup", "from "+humanize.Time(s.LastBackup))
 	}

@@ -10,89 +10,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+	"syscall"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/etcd"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
-
-// clusterStore is the flags by which `recover` and `backup` find a cluster's store.
-type clusterStore struct {
-	data, cluster string
-	store         storeFlags
-	// settings are those that `spur up` has left in --data, if any.
-	settings *settings
-	// ofMachine says that --data is the folder of `spur machine`.
-	ofMachine bool
-}
-
-func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
-	c.addLocation(flags, defaultData)
-	flags.StringVar(&c.cluster, "cluster", "", "the cluster's `id`, if the store holds several")
-}
-
-func (c *clusterStore) addLocation(flags *pflag.FlagSet, defaultData string) {
-	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up or spur machine, which knows its store")
-	c.store.add(flags)
-}
-
-// settle takes from the settings in --data whatever no flag set.
-func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
-	c.data, err = filepath.Abs(c.data)
-	if err != nil {
-		return err
-	}
-	last, err := loadSettings(c.data)
-	if err != nil {
-		return err
-	}
-	note, err := loadStoreNote(c.data)
-	if err != nil {
-		return err
-	}
-	c.settings, c.ofMachine = last, note != nil
-	if last != nil && note == nil {
-		note = &storeNote{Location: last.Store, Endpoints: last.S3Endpoints, Region: last.S3Region, Role: last.S3Role}
-	}
-	if note != nil && !flags.Changed("store") {
-		c.store.location = note.Location
-		inherit(flags, "s3-endpoints", &c.store.endpoints, note.Endpoints)
-		inherit(flags, "s3-region", &c.store.region, note.Region)
-		inherit(flags, "s3-role", &c.store.role, note.Role)
-	}
-	if c.store.location == "" {
-		c.store.location = ownStore(c.data)
-	}
-	if c.store.isFolder() {
-		c.store.location, err = filepath.Abs(c.store.location)
-	}
-	return err
-}
-
-// saveStore writes the settings of `spur up` into --data, with this store.
-func (c *clusterStore) saveStore(s *settings) error {
-	s.Store, s.S3Endpoints, s.S3Region, s.S3Role = c.store.location, c.store.endpoints, c.store.region, c.store.role
-	if s.Store == ownStore(c.data) {
-		s.Store = ""
-	}
-	return s.save(c.data)
-}
-
-// children returns the folders that `up` or `machine` has made in --data for a role.
-func (c *clusterStore) children(role string) (dirs []string, err error) {
-	entries, err := os.ReadDir(c.data)
-	for _, entry := range entries {
-		if name := entry.Name(); name == role || strings.HasPrefix(name, role+"-") {
-			dirs = append(dirs, filepath.Join(c.data, name))
-		}
-	}
-	return dirs, err
-}
 
 // backingUp is one run of `spur backup`.
 type backingUp struct {
@@ -107,6 +35,7 @@ func backupCommand() *cobra.Command {
 	var b backingUp
 	cmd := newCommand("backup", "Copy a cluster's data to a folder or another bucket, while it runs",
 		"The copy is the cluster at one moment, with every write that was answered before the command began.\n"+
+			"Only a cluster that runs, or the --data of a stopped `spur up`, can prove that. Otherwise it copies, and fails.\n"+
 			"Run again with the same --to, it copies only what is new, and removes what is no longer needed.\n"+
 			"While a repository is damaged, the states from before that are kept too.\n"+
 			"`spur recover --from` restores it. It holds all code, so guard it as you do the store.")
@@ -142,6 +71,10 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	if err := b.createTarget(); err != nil {
 		return err
 	}
+	config.StoppedLog, err = b.readStoppedLog()
+	if err != nil {
+		slog.Warn("etcd's folder can't show that the store is current", "error", err)
+	}
 	result, err := recovery.Backup(ctx, config)
 	if errors.Is(err, objstore.ErrNoStore) && !cmd.Flags().Changed("store") {
 		return fmt.Errorf("%w\nName the store with --store, or the cluster's folder with --data", err)
@@ -150,12 +83,12 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		return recovery.ReportDamage(ctx, config.From, err)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
-		repositories(int(result.Repos)), moment(result.AsOf), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+		repositories(int(result.Repos)), recovery.Moment(result.AsOf), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
 	if result.DamagedRepos > 0 {
 		const shown = 10
 		fmt.Fprintf(cmd.OutOrStdout(), "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
 			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
-		tellOfEarlierStates(ctx, cmd.OutOrStdout(), config.To)
+		tellOfEarlierStates(ctx, cmd.OutOrStdout(), config.To, b.work)
 	}
 	if err != nil {
 		return err
@@ -167,9 +100,36 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	return nil
 }
 
+// readStoppedLog returns nothing unless --data is that of a `spur up` which isn't running. Only that has every member of its etcd.
+func (b *backingUp) readStoppedLog() (proposed []log.Entry, _ error) {
+	if b.settings == nil || b.ofMachine {
+		return nil, nil
+	}
+	folder, err := os.Open(b.data)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	err = syscall.Flock(int(folder.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range numbered("etcd", b.settings.EtcdMembers) {
+		entries, err := etcd.LastProposals(filepath.Join(b.data, member))
+		if err != nil {
+			return nil, err
+		}
+		proposed = append(proposed, entries...)
+	}
+	return proposed, nil
+}
+
 // tellOfEarlierStates prints those that a backup has kept, if any, and how to restore one.
-func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Store) {
-	states, err := recovery.EarlierStates(ctx, backup)
+func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Store, work string) {
+	states, err := recovery.EarlierStates(ctx, backup, work)
 	if err != nil {
 		slog.Warn("can't look for earlier states in the backup", "error", err)
 	}
@@ -179,7 +139,7 @@ func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Sto
 	fmt.Fprintln(out, "The backup keeps its states from before a loss until the damaged repositories are healed or deleted.\n"+
 		"To restore one into an empty store, add its flag to `spur recover --from`:")
 	for _, state := range states {
-		fmt.Fprintf(out, "  --from-epoch %d    as of %s\n", state.Epoch, moment(state.AsOf))
+		fmt.Fprintf(out, "  --from-epoch %d    as of %s\n", state.Epoch, recovery.Moment(state.AsOf))
 	}
 }
 
@@ -211,5 +171,3 @@ func (f *storeFlags) createAlone() error {
 }
 
 func repositories(n int) string { return english.Plural(n, "repository", "repositories") }
-
-func moment(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }

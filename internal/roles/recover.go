@@ -15,7 +15,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/aside"
@@ -29,7 +28,6 @@ type recovering struct {
 	clusterStore
 	from       storeFlags
 	fromEpoch  uint64
-	disks      []string
 	acceptLoss bool
 	logs       logFlags
 
@@ -39,9 +37,9 @@ type recovering struct {
 func recoverCommand() *cobra.Command {
 	var r recovering
 	cmd := newCommand("recover", "Bring a stopped cluster back after etcd was lost, from its object store or a backup",
-		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Unless it can\n"+
-			"prove that no answered write is missing, it says what may be, and changes nothing without\n"+
-			"--accept-loss. Then start the cluster as usual. docs/recovery.md has the steps for several machines.")
+		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Without etcd nothing\n"+
+			"proves that no answered write is missing, so it says what may be, changes nothing without --accept-loss,\n"+
+			"and ends all tokens. Then start the cluster as usual. docs/recovery.md has the steps for several machines.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		r.cmd = cmd
 		slog.SetDefault(r.logs.logger(cmd.ErrOrStderr()))
@@ -51,21 +49,24 @@ func recoverCommand() *cobra.Command {
 	r.add(flags, "")
 	r.from.addAs(flags, "from", "a backup to copy into the store first, which must be empty")
 	flags.Uint64Var(&r.fromEpoch, "from-epoch", 0, "restore the backup's earlier state of this `epoch`, which spur backup names while a repository is damaged")
-	flags.StringArrayVar(&r.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
-	// It lets a recovery go on that can't prove that no answered write is missing. It is off because a lost revocation gives access back, and
-	// because it ends all tokens. Turn it on once no newer etcd folder or catalog's disk can be found. There is no gain to measure. See
-	// journal/history-has-an-identity.md.
-	flags.BoolVar(&r.acceptLoss, "accept-loss", false, "go on although answered writes, revocations included, may be lost")
+	r.addDisks(flags)
+	// It lets a recovery go on. It is off because a lost revocation gives access back, and because it ends all tokens. Turn it
+	// on once no newer etcd folder, store or catalog's disk can be found. There is no gain to measure. See journal/what-proves-a-store.md.
+	addAcceptLoss(cmd, &r.acceptLoss, "go on although answered writes, revocations included, may be lost")
 	r.logs.add(flags)
 	markRequired(cmd, "data")
-	// Consent is for one run, so it can't be left in the environment.
+	return cmd
+}
+
+// addAcceptLoss adds the flag by which an operator consents. That is for one run, so it can't be left in the environment.
+func addAcceptLoss(cmd *cobra.Command, accepted *bool, usage string) {
+	cmd.Flags().BoolVar(accepted, "accept-loss", false, usage)
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
-		typed := r.acceptLoss
+		typed := *accepted
 		err := readEnvironment(cmd.Flags())
-		r.acceptLoss = typed
+		*accepted = typed
 		return err
 	}
-	return cmd
 }
 
 func (r *recovering) run(ctx context.Context) error {
@@ -108,7 +109,7 @@ func (r *recovering) run(ctx context.Context) error {
 		return err
 	}
 	defer plan.Close()
-	if plan.Loss != "" && !r.acceptLoss {
+	if !r.acceptLoss {
 		return errLoss(plan.Loss + r.noteEtcd())
 	}
 	if err := plan.Commit(ctx); err != nil {
@@ -133,24 +134,6 @@ func checkOwner(folder *os.File) error {
 	return nil
 }
 
-// findDisks returns the catalogs' databases: those in --data, as `up` and `machine` name them, and those given.
-func (r *recovering) findDisks() (databases []string, err error) {
-	own, err := r.children("catalog")
-	if err != nil {
-		return nil, err
-	}
-	for _, dir := range slices.Concat(r.disks, own) {
-		_, err := os.Stat(catalog.DatabaseDir(dir))
-		switch {
-		case err == nil:
-			databases = append(databases, catalog.DatabaseDir(dir))
-		case !errors.Is(err, fs.ErrNotExist) || slices.Contains(r.disks, dir):
-			return nil, fmt.Errorf("%s isn't a catalog's folder: %w", dir, err)
-		}
-	}
-	return databases, nil
-}
-
 // copyBackup fills the store from the backup, once the loss that this means is accepted.
 func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) error {
 	backup, err := r.from.openBeside(r.store)
@@ -160,7 +143,7 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	if r.fromEpoch != 0 {
 		backup = recovery.AtEpoch(backup, r.fromEpoch)
 	} else {
-		tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup)
+		tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup, config.Work)
 	}
 	if !r.acceptLoss {
 		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work})
@@ -168,14 +151,13 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 			return err
 		}
 		plan.Close()
-		return errLoss(cmp.Or(plan.Loss, "A copy can't show that its cluster was never started again."))
+		return errLoss(plan.Loss)
 	}
 	if err := r.store.createAlone(); err != nil {
 		return err
 	}
 	result, err := recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work, Restore: true})
-	// The loss is accepted, so the source may as well be the store of a cluster that crashed.
-	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
+	if err != nil {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
 	}
 	// Without a receipt the cluster would count as never backed up, and nothing would show that its backups have stopped.
@@ -241,12 +223,9 @@ func (r *recovering) saveSettings(plan *recovery.Recovery) error {
 
 func (r *recovering) report(plan *recovery.Recovery) {
 	out := r.cmd.OutOrStdout()
-	switch {
-	case plan.Done():
+	if plan.Done() {
 		fmt.Fprintln(out, "The store already holds a recovery that has more than this machine could add.")
-	case plan.Loss == "":
-		fmt.Fprintf(out, "Recovered %s. No answered write is missing.\n", repositories(int(plan.Repos)))
-	default:
+	} else {
 		fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
 	}
 	fmt.Fprintln(out, "Start the cluster as usual. On several machines, first run this on each one that has etcd or a catalog.")

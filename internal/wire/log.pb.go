@@ -44,8 +44,8 @@ type Batch struct {
 	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Placements      []*Placement `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
 	ForgetNodes     []string     `protobuf:"bytes,12,rep,name=forget_nodes,json=forgetNodes,proto3" json:"forget_nodes,omitempty"`
-	// The archive may end with a mark which says that no write was answered after
-	// it. No command is taken until a later mark is stored, and an entry clears this.
+	// The archive may end with a recovery's seed, from which an empty etcd starts. No
+	// command is taken until later objects are stored, and an entry clears this.
 	Closed bool `protobuf:"varint,20,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Set in the entry with which a recovery begins a generation.
 	Generation *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -541,7 +541,7 @@ type LogTail struct {
 	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// In a seed: the last epoch that was recovered.
 	Recovered uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// In a seed: its recovery couldn't prove that no answered write is missing.
+	// In a seed: its recovery ended all tokens. Only those of earlier releases may not have.
 	AcceptedLoss bool `protobuf:"varint,8,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	// In a backup's mark: who wrote the entry at after. Earlier releases left it out.
 	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`

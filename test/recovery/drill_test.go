@@ -57,7 +57,7 @@ func drill(t *testing.T, script string, env ...string) {
 
 	said, err := os.ReadFile(output.Name())
 	require.NoError(t, err)
-	for _, line := range []string{"refused, as it should be", "No answered write is missing", "This is a backup", "third came after the backup"} {
+	for _, line := range []string{"refused, as it should be", "Recovered 1 repository", "This is a backup", "third came after the backup"} {
 		require.Contains(t, string(said), line)
 	}
 }

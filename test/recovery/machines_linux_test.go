@@ -186,7 +186,7 @@ func TestARecoveredMachineBeginsNoNewClusterWhileItsStoreIsNotMounted(t *testing
 	s.machines[s.hosts[0]].Stop()
 	dir := filepath.Join(s.Dir, s.hosts[0])
 	lose(t, dir, "etcd-*", "catalog")
-	succeed(t, "recover", "--data", dir)
+	succeed(t, "recover", "--data", dir, "--accept-loss")
 	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
 
 	s.spawn(s.hosts...)

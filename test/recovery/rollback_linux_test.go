@@ -114,7 +114,7 @@ func TestARollbackThatOnlyTheShardsDisksShowIsRefused(t *testing.T) {
 			require.NoError(t, c.Stop(syscall.SIGTERM))
 			harness.ReplaceDir(t, old, c.Dir)
 			if recovered {
-				succeed(t, "recover", "--data", c.Dir)
+				succeed(t, "recover", "--data", c.Dir, "--accept-loss")
 			}
 			c.Start()
 			push(t, c.Admin, "o/a", "lost")

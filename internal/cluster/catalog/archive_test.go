@@ -41,6 +41,15 @@ func recoverable(t *testing.T, store objstore.Store) (repos uint64, loss string)
 	return plan.Repos, plan.Loss
 }
 
+// requireRecoversAll requires that a recovery follows the archive to its end, and finds so many repositories.
+func requireRecoversAll(t *testing.T, store objstore.Store, want uint64, harm string) {
+	t.Helper()
+	repos, loss := recoverable(t, store)
+	require.Equal(t, want, repos, harm)
+	require.Regexp(t, "^The store has the log up to", loss, harm)
+	require.NotContains(t, loss, "ISN'T WHOLE", harm)
+}
+
 // create makes n more repositories, a few each second, and returns when each was answered.
 func (c *cluster) create(answered []time.Time, n int) []time.Time {
 	for range n {
@@ -101,8 +110,7 @@ func TestNoOneDamagedObjectChangesWhatIsRecovered(t *testing.T) {
 				if bad == nil {
 					require.NoError(t, store.Delete(t.Context(), name))
 				}
-				repos, loss := recoverable(t, store)
-				require.Equal(t, []any{uint64(45), ""}, []any{repos, loss}, "%s %s", name, how)
+				requireRecoversAll(t, store, 45, name+" "+how)
 			}
 		}
 	})
@@ -123,12 +131,12 @@ func TestAHoleInTheArchiveIsNeverPassedOver(t *testing.T) {
 	})
 }
 
-func TestNoWriteIsAnsweredWhileTheArchiveStillEndsClosed(t *testing.T) {
-	run(t, 2, func(t *testing.T, c *cluster) {
+func TestNoWriteIsAnsweredWhileTheArchiveStillEndsWithASeed(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
 		c.create(nil, 3)
-		leads, _ := c.roles()
-		require.NoError(t, leads.stop())
+		require.NoError(t, c.members[0].stop())
 		c.storeFull.Store(true)
+		c.recoverFrom(c.store)
 		time.Sleep(2 * electionAfter)
 
 		c.begin(admin, 0) // Searches go on.
@@ -136,18 +144,25 @@ func TestNoWriteIsAnsweredWhileTheArchiveStillEndsClosed(t *testing.T) {
 		defer cancel()
 		_, err := c.Submit(ctx, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: "o/refused", Create: true}}})
 		require.Error(t, err)
-		repos, loss := recoverable(t, c.copyOfStore())
-		require.Equal(t, []any{uint64(3), ""}, []any{repos, loss})
 
-		// Once a write is answered, no one object's loss brings the proof back.
+		// Once a write is answered, no one object's loss lets an empty etcd start from the seed.
 		c.storeFull.Store(false)
 		c.set(&wire.SetRepo{Name: "o/answered"})
 		store := c.copyOfStore()
 		listing, err := archive.List(t.Context(), store)
 		require.NoError(t, err)
 		require.NoError(t, store.Delete(t.Context(), listing.Newest().Name))
-		_, loss = recoverable(t, store)
-		require.NotEmpty(t, loss)
+		_, err = archive.ForEmptyLog(t.Context(), store)
+		require.ErrorIs(t, err, archive.ErrUsed)
+	})
+}
+
+func TestWritesGoOnWithoutTheStoreAfterTheLeaderHasStopped(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		leads, _ := c.roles()
+		require.NoError(t, leads.stop())
+		c.storeFull.Store(true)
+		c.set(&wire.SetRepo{Name: "o/answered"})
 	})
 }
 

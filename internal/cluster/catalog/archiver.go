@@ -25,6 +25,10 @@ const (
 	archiveTimeout = 30 * time.Second
 	// resumeTimeout is the same for the start of a term, which makes a dozen requests in a row.
 	resumeTimeout = 12 * storeSilence
+	// flushTimeout is well within the time that a supervisor allows for stopping. lastReadTimeout is
+	// the part of it that etcd gets, whose other members may have stopped already.
+	flushTimeout    = 5 * time.Second
+	lastReadTimeout = time.Second / 2
 	// maxNewBytes bounds the entries that one object adds. It is 15 seconds at peak.
 	maxNewBytes = 8 << 20
 	// The archiver keeps the newest maxRecent entries in memory, up to maxNewBytes in all. That saves
@@ -101,7 +105,7 @@ func (r *replica) keepArchive() {
 			continue
 		}
 		lastTry = time.Now()
-		err := r.catchUpArchive(r.ctx, archive.Open)
+		err := r.catchUpArchive(r.ctx)
 		if err == nil {
 			archivedAt.Store(new(lastTry))
 			r.ailment.noteArchived(time.Now())
@@ -120,8 +124,43 @@ func (r *replica) keepArchive() {
 	}
 }
 
-// catchUpArchive stores objects until one ends with the entry that is now the newest. That one has the given kind.
-func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
+// awaitsArchive reports whether commands must wait until two objects hold an entry of this term. They do
+// after a recovery: while its seed ends the archive, an empty etcd is filled from that and nobody is asked.
+func (r *replica) awaitsArchive() bool {
+	return r.state.Meta().Closed && r.archiver.secured.Load() < r.termStart.Load()
+}
+
+// flushArchive puts a stopping leader's last entries into two objects, once the replica's loops have ended.
+// It leaves no sign of the stop, which would stay in this store if the cluster went on with a copy.
+func (r *replica) flushArchive() {
+	if !r.leads() || !r.storeChecked.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	r.applyLastAppend(ctx)
+	err := r.catchUpArchive(ctx)
+	if err == nil {
+		err = r.catchUpArchive(ctx)
+	}
+	if err != nil && !errors.Is(err, errNotLeader) {
+		slog.Warn("can't copy the end of the log to the object store; the newest writes are only in etcd", "error", err)
+	}
+}
+
+// applyLastAppend allows for an append that the stop cut short, and that landed. Nobody was answered for it, so a failure loses nothing.
+func (r *replica) applyLastAppend(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastReadTimeout)
+	defer cancel()
+	at := r.state.Position()
+	missed, _ := r.Log.Read(ctx, at.Epoch+1)
+	if len(missed) > 0 && missed[0].Parent == at.Hash {
+		_ = r.apply(missed[0])
+	}
+}
+
+// catchUpArchive stores objects until one ends with the entry that is now the newest.
+func (r *replica) catchUpArchive(ctx context.Context) error {
 	var meta *wire.Meta
 	var anchor []*wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
@@ -136,7 +175,7 @@ func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
 		return errNotLeader
 	}
 	for {
-		if err := r.extendArchive(ctx, kind, meta, anchor); err != nil {
+		if err := r.extendArchive(ctx, meta, anchor); err != nil {
 			return err
 		}
 		if r.archiver.next > meta.Epoch {
@@ -146,7 +185,7 @@ func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
 }
 
 // extendArchive stores one object, which goes no further than meta's epoch.
-func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wire.Meta, anchor []*wire.Checkpoint) error {
+func (r *replica) extendArchive(ctx context.Context, meta *wire.Meta, anchor []*wire.Checkpoint) error {
 	if err := r.resumeArchive(ctx); err != nil {
 		return err
 	}
@@ -167,6 +206,7 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	last := entries[len(entries)-1]
 	tail := archive.NewTail(meta.Cluster, entries)
 	tail.TimeMs = stampOf(last)
+	kind := archive.Open
 	if last.Epoch < meta.Epoch {
 		kind = archive.Partial
 	} else if len(anchor) > 0 && (anchor[0].Id != a.anchorID || a.anchorCopies < 2) {
@@ -177,15 +217,13 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	if err != nil {
 		return err
 	}
+	stamped := make(chan *stampedObject, 1)
+	go func() { stamped <- stampObject(ctx, r.Store, name) }()
 	if err := r.checkNotSwapped(ctx, a.marked.Load().StoreMarker); err != nil {
 		// Nothing more goes to this store until it has been judged and marked again. But a check that
-		// the process's stop cut short has found nothing, and closeLog makes its own.
+		// the process's stop cut short has found nothing, and flushArchive makes its own.
 		if r.ctx.Err() == nil {
 			a.term = 0
-		}
-		if kind == archive.Closed {
-			// It would tell a recovery that this store lacks no write.
-			err = errors.Join(err, r.Store.Delete(ctx, name))
 		}
 		return err
 	}
@@ -193,6 +231,7 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	a.seen.pushed.CompareAndSwap(pushed, nil)
 	a.unlogged.Store(&name)
 	a.noteStored(tail, fresh)
+	a.seen.stamped.Store(<-stamped)
 	return nil
 }
 
@@ -218,12 +257,12 @@ func stampOf(entry log.Entry) int64 {
 
 // resumeArchive begins each term: it compares the log with the store, which may have changed since this replica
 // started, and marks the store. The archive goes on from the start of its newest object, whose last entries may be in no other.
-func (r *replica) resumeArchive(ctx context.Context) error {
+func (r *replica) resumeArchive(untimed context.Context) error {
 	a, term := &r.archiver, r.termStart.Load()
 	if a.term == term {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	ctx, cancel := context.WithTimeout(untimed, resumeTimeout)
 	defer cancel()
 	// Pushes then needn't wait for the listings, which may take seconds.
 	if meta := r.state.Meta(); meta.Archived != "" && r.checkCurrent(ctx, meta) == nil {
@@ -236,7 +275,7 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 		return err
 	}
 	if err := r.markStore(ctx, term, func() error {
-		err := r.checkNotLeftBehind(ctx, own, term)
+		err := r.checkNotLeftBehind(untimed, own, term)
 		if err == nil {
 			a.seen.forget() // What it lacks of those is lost, and the new marker is newer than all that it has.
 		}

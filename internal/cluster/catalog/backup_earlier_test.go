@@ -17,7 +17,6 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // losingCluster can lose pushes, and has one backup.
@@ -79,7 +78,7 @@ func (c *losingCluster) backUpKeeping(damaged ...uint64) []recovery.EarlierState
 	_, err := c.backUp(c.backup)
 	require.NoError(c.t, err)
 	requireWhole(c.t, c.backup)
-	states, err := recovery.EarlierStates(c.t.Context(), c.backup)
+	states, err := recovery.EarlierStates(c.t.Context(), c.backup, c.t.TempDir())
 	require.NoError(c.t, err)
 	require.Len(c.t, states, len(damaged))
 	for i, state := range states {
@@ -221,7 +220,7 @@ func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
 			}
 			return nil
 		}})
-		require.NoError(t, err)
+		require.ErrorIs(t, err, recovery.ErrOvertaken)
 		require.Greater(t, overtakers, 1)
 		require.Less(t, overtakers, most)
 		requireWhole(t, c.backup)
@@ -229,12 +228,11 @@ func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
 }
 
 func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *testing.T) {
-	knownbug.Expect(t, "a backup that stalls at its last write, across a loss and another backup, leaves a state that can't be restored")
 	runLosing(t, func(t *testing.T, c *losingCluster) {
 		c.backUpKeeping()
 		c.part = c.checkpointShard(c.part)
 		var overtaken atomic.Bool
-		_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+		said, err := c.backUp(hookedStore{c.backup, func(kind string) error {
 			if storesMark(kind) && !overtaken.Swap(true) {
 				c.lose("o/a")
 				c.backUpKeeping(0)
@@ -242,8 +240,10 @@ func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *t
 			return nil
 		}})
 		require.NoError(t, err)
-		states, err := recovery.EarlierStates(t.Context(), c.backup)
+		require.EqualValues(t, 1, said.DamagedRepos, "it tells of a state that the destination has")
+		states, err := recovery.EarlierStates(t.Context(), c.backup, t.TempDir())
 		require.NoError(t, err)
+		require.NotEmpty(t, states)
 		for _, state := range states {
 			result, err := restore(t, recovery.AtEpoch(c.backup, state.Epoch), memstore.New())
 			require.NoError(t, err, "the state of epoch %d", state.Epoch)

@@ -21,23 +21,48 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
-// pushBundle accepts a push of one file to shard 0, and returns the name of its bundle.
-func (c *cluster) pushBundle(repo string) string {
-	begin, builder := c.begin(admin, 0), bundle.NewBuilder(sharding.Even(1))
+// pushFile pushes one file to shard 0 as a gateway on this store does, and returns the name of its bundle.
+func (c *cluster) pushFile(store *memstore.Store, repo string) (string, error) {
+	begin, err := c.Begin(c.t.Context(), &wire.BeginRequest{Credentials: admin, Query: "needle"})
+	if err != nil {
+		return "", err
+	}
+	builder := bundle.NewBuilder(sharding.Even(1))
 	builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
 	data, ref := builder.Encode()
-	name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
+	name, err := store.Put(c.t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
 	require.NoError(c.t, err)
-	c.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+	return name, c.submitFrom(store, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 		Name: repo, Commit: &wire.Commit{Id: "1"}, Bundles: []*wire.BundleRef{{Object: name, Salt: ref.Salt}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
 	}}})
+}
+
+// pushBundle is pushFile for a push that must succeed.
+func (c *cluster) pushBundle(repo string) string {
+	name, err := c.pushFile(c.store, repo)
+	require.NoError(c.t, err)
 	return name
+}
+
+// backUpStopped makes a backup beside the log of a cluster that has stopped.
+func (c *cluster) backUpStopped(to objstore.Store) (*recovery.BackupResult, error) {
+	return recovery.Backup(c.t.Context(), recovery.BackupConfig{From: c.store, To: to, Work: c.t.TempDir(), StoppedLog: c.entries()})
+}
+
+// entries returns all that the log still has.
+func (c *cluster) entries() (entries []log.Entry) {
+	for next := uint64(1); next <= c.head(); next = entries[len(entries)-1].Epoch + 1 {
+		page, err := c.log.Read(c.t.Context(), next)
+		require.NoError(c.t, err)
+		entries = append(entries, page...)
+	}
+	return entries
 }
 
 func (c *cluster) verify(backup objstore.Store) (*recovery.BackupResult, error) {
@@ -407,7 +432,7 @@ func TestABackupRemembersABadObjectThatItDoesWithout(t *testing.T) {
 		time.Sleep(3 * checkpointEvery)
 		require.NoError(t, c.members[0].stop())
 		backup := memstore.New()
-		_, err := c.backUp(backup)
+		_, err := c.backUpStopped(backup)
 		require.NoError(t, err)
 		// The backup has its own checkpoints of the catalog, and copies the cluster's only to share their files.
 		names := slices.DeleteFunc(backup.Names(), func(name string) bool { return !slices.Contains(c.store.Names(), name) })
@@ -415,28 +440,14 @@ func TestABackupRemembersABadObjectThatItDoesWithout(t *testing.T) {
 		backup.Plant(object, []byte("spoilt"))
 
 		for _, verify := range []bool{true, false} {
-			_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: failing(c.store, object), To: backup, Work: t.TempDir(), Verify: verify})
+			_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: failing(c.store, object), To: backup, Work: t.TempDir(), Verify: verify, StoppedLog: c.entries()})
 			require.NoError(t, err)
 			require.Len(t, markersIn(backup), 1, "one note")
 		}
-		result, err := c.backUp(backup)
+		result, err := c.backUpStopped(backup)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, result.Replaced)
 		require.Empty(t, markersIn(backup), "the note is gone")
-	})
-}
-
-func TestABackupOfAStoreThatTheClusterHasLeftFails(t *testing.T) {
-	knownbug.Expect(t, "a backup of a store that the cluster has left succeeds, with old data")
-	run(t, 1, func(t *testing.T, c *cluster) {
-		m, old := c.members[0], c.store
-		c.create(nil, 1)
-		require.NoError(t, m.stop())
-		c.store = c.copyOfStore()
-		m.runFor(10 * time.Second)
-		c.set(&wire.SetRepo{Name: "o/later"})
-		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: old, To: memstore.New(), Work: t.TempDir()})
-		require.Error(t, err)
 	})
 }
 

@@ -122,7 +122,7 @@ func TestABackupGivesUpOnALostFileThatEveryNewCheckpointKeeps(t *testing.T) {
 func requireWhole(t *testing.T, backup objstore.Store) uint64 {
 	t.Helper()
 	result, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: backup, To: memstore.New(), Work: t.TempDir()})
-	require.NoError(t, err)
+	require.ErrorIs(t, err, recovery.ErrUnproved, "it is whole, and no cluster shows it to be current")
 	return result.Repos
 }
 

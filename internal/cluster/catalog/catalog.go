@@ -218,7 +218,7 @@ func (s *Server) runReplica(running context.Context) error {
 	s.live.Store(nil)
 	loops.Wait()
 	if errors.Is(context.Cause(ctx), context.Cause(running)) {
-		r.closeLog()
+		r.flushArchive()
 	}
 	return context.Cause(ctx)
 }

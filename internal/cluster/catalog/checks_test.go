@@ -46,6 +46,7 @@ func TestATermBeginsThoughEachRequestToTheStoreTakesSeconds(t *testing.T) {
 		require.NoError(t, c.pushInto(c.store, "o/a"))
 		only := c.members[0]
 		require.NoError(t, only.stop())
+		c.store = c.copyOfStore() // Pushes then wait for all of the term's checks.
 		c.storeDelay.Store(int64(slowRequest))
 		only.start()
 		time.Sleep(8 * slowRequest)

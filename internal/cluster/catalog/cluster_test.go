@@ -63,6 +63,8 @@ type cluster struct {
 	unreadable sync.Map
 	// storeDelay is how long it takes over each of their reads, writes and listings of the archive.
 	storeDelay atomic.Int64
+	// listingTime is how long it takes over each of their full listings.
+	listingTime atomic.Int64
 	// stampsAreNow makes it give the present as every stamp.
 	stampsAreNow atomic.Bool
 	// archiveUnlistable makes it fail their listings of the archive.
@@ -252,6 +254,9 @@ func (s memberStore) PutAs(ctx context.Context, name string, data []byte) error 
 func (s memberStore) List(ctx context.Context, each func(string) error) error {
 	if s.m.unlistable.Load() {
 		return syscall.EIO
+	}
+	if took := time.Duration(s.m.listingTime.Load()); took > 0 && !wait.Sleep(ctx, took) {
+		return ctx.Err()
 	}
 	return s.mounted().List(ctx, each)
 }

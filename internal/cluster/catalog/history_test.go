@@ -119,8 +119,7 @@ func TestNoOneBadObjectKeepsAWipedCatalogFromStarting(t *testing.T) {
 					cancel()
 					require.NoError(t, err, part)
 					require.NoError(t, st.Close())
-					repos, loss := recoverable(t, store)
-					require.Equal(t, []any{uint64(3), ""}, []any{repos, loss}, part)
+					requireRecoversAll(t, store, 3, part)
 				}
 			})
 		})

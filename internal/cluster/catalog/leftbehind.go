@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"log/slog"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -14,14 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A copy of the store that was made under the last leader has the marker, and may lack acknowledged pushes. So a
-// copy becomes the cluster's store only at the start of a term, if no catalog on the original has taken the lead,
-// and if it has the archive's newest object, all that the log has named since, and every pending push. That is how a store is moved.
-// A snapshot of the store's disk has the marker's stamps too, and looks like the original after the loss of its newest objects.
-// It also leaves the lead to a catalog that has those. But one or two lost objects must not stop a cluster, so a catalog
-// stops only if its archive ends early, and it lacks a later push or minutes of the archive.
-
-var errLeftBehind = fmt.Errorf("%w (this one has an earlier state of the cluster's store)", archive.ErrOtherStore)
+var errLeftBehind = fmt.Errorf("%w (this one is an earlier state of the cluster's store, or a copy that isn't whole)", archive.ErrOtherStore)
 
 // checkFitToLead returns an error if another catalog may be better placed: this one's store is a copy,
 // or lacks one of the newest objects, or doesn't answer. One without the marker is for checkMarker to judge.
@@ -52,36 +44,54 @@ func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
 	return r.checkHasLastPushes(ctx, max(archived.Last, meta.Epoch-min(meta.Epoch, maxRecent)), meta.Epoch)
 }
 
-// checkNotLeftBehind stops a leader whose store is an earlier state of the cluster's, unless the operator has adopted it.
+// checkNotLeftBehind stops a leader whose store may lack what the cluster's own has, unless the operator has adopted it.
 // own was listed in this term.
-func (r *replica) checkNotLeftBehind(ctx context.Context, own archive.Listing, term uint64) error {
-	behind, err := r.isLeftBehind(ctx, own)
-	if err != nil || !behind {
+//
+// Once the log names this term's marker, every other store is refused. So this is the last moment at which a better
+// store can still be used, and what is asked of this one depends on whether a better one can exist:
+//
+//   - A store whose stamps don't show it to be the original may be a copy, and a copy may lack any object at all.
+//     It passes only if a full listing shows everything that the cluster holds. That is how a store is moved.
+//   - What the original lacks is lost, and the repair needs a cluster that runs. But a snapshot of its disk has its
+//     stamps too. So it is refused only if its archive ends early, and it lacks a later push or minutes of the archive.
+func (r *replica) checkNotLeftBehind(untimed context.Context, own archive.Listing, term uint64) error {
+	meta := r.state.Meta()
+	if meta.LastPush == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(untimed, resumeTimeout)
+	defer cancel()
+	original, err := r.isOriginal(ctx, meta)
+	if err != nil {
 		return err
 	}
-	meta := r.state.Meta()
+	if original {
+		old, err := r.isOldSnapshot(ctx, own, meta)
+		if err != nil || !old {
+			return err
+		}
+	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, nil)
 	if err != nil || len(found.Adoptions) > 0 {
 		return err
 	}
+	verdict := errLeftBehind
+	if !original {
+		verdict = r.checkWhole(untimed, own) // A listing takes as long as the store is large.
+	}
 	if r.termStart.Load() != term {
 		return errNotLeader
 	}
-	r.fail(errLeftBehind)
-	return errLeftBehind
+	if errors.Is(verdict, errLeftBehind) {
+		r.fail(verdict)
+	}
+	return verdict
 }
 
-func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, error) {
-	meta := r.state.Meta()
-	if meta.LastPush == 0 {
-		return false, nil
-	}
-	// The log of an earlier release names neither a marker nor the archive's objects, and the first had no archive.
+// isOriginal reports whether stamps show that the store is the one that was last marked. The logs of early releases name no marker.
+func (r *replica) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error) {
 	if meta.StoreMarker == nil {
-		if len(own) > 0 && own.Newest().Last < meta.SnapshotHorizon {
-			return true, nil
-		}
-		return r.lacksPushSince(ctx, own.Newest().Last, meta)
+		return false, nil
 	}
 	verdict := r.checkOriginal(ctx, meta.StoreMarker)
 	if verdict != nil && !errors.Is(verdict, archive.ErrCopy) {
@@ -91,31 +101,22 @@ func (r *replica) isLeftBehind(ctx context.Context, own archive.Listing) (bool, 
 		}
 		verdict = r.checkOriginal(ctx, meta.StoreMarker)
 	}
-	if errors.Is(verdict, archive.ErrCopy) {
-		return r.isIncompleteCopy(ctx, meta)
-	}
-	return r.isOldSnapshot(ctx, own, meta)
+	return verdict == nil || r.archiver.seen.wasIn(ctx, r.Store), nil
 }
 
-func (r *replica) isIncompleteCopy(ctx context.Context, meta *wire.Meta) (bool, error) {
-	needed, err := r.unindexedBundles()
+// checkWhole lists the store, and returns errLeftBehind if it lacks anything that the cluster holds.
+func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
+	slog.Info("the object store may be a copy, so pushes wait until a listing has shown it to be whole")
+	inventory, err := objstore.TakeInventory(ctx, r.Store)
 	if err != nil {
-		return false, err
+		return err
 	}
-	after := meta.StoreMarker.Begun
-	if archived, ok := archive.Parse(meta.Archived); ok {
-		needed, after = append(needed, archived.Name), archived.After
-	}
-	if err := r.eachCommand(ctx, after, meta.Epoch, func(v *state.View, cmd *wire.Command) {
-		needed = append(needed, v.HeldObjectsOf(cmd)...)
-	}); err != nil {
-		return false, err
-	}
-	err = r.findAll(ctx, needed)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return true, nil
-	}
-	return false, err
+	return r.read(func(v *state.View) error {
+		if lack := v.LackOf(inventory, own); lack.Count > 0 {
+			return fmt.Errorf("%w. It lacks %v", errLeftBehind, lack)
+		}
+		return nil
+	})
 }
 
 // isOldSnapshot judges a store that passes for the original.
@@ -134,31 +135,11 @@ func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *
 	if reached < meta.SnapshotHorizon {
 		return true, ctx.Err()
 	}
-	return r.lacksPushSince(ctx, reached, meta)
-}
-
-func (r *replica) lacksPushSince(ctx context.Context, after uint64, meta *wire.Meta) (bool, error) {
-	err := r.checkHasLastPushes(ctx, after, meta.Epoch)
+	err := r.checkHasLastPushes(ctx, reached, meta.Epoch)
 	if errors.Is(err, errLacksNewest) {
 		return true, nil
 	}
 	return false, err
-}
-
-// unindexedBundles returns those of the pushes that are yet to be published, which no shard could store again.
-func (r *replica) unindexedBundles() ([]string, error) {
-	bundles := map[string]bool{}
-	err := r.read(func(v *state.View) error {
-		for _, queue := range v.Pending() {
-			for _, pending := range queue {
-				for _, ref := range pending.Push.Bundles {
-					bundles[ref.Object] = true
-				}
-			}
-		}
-		return nil
-	})
-	return slices.Collect(maps.Keys(bundles)), err
 }
 
 // eachCommand visits those of the entries in (after, through], in order, with the state as it is now.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -138,19 +137,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 // lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it runs
 // without a gap from the catalog's checkpoints to past the marker. No checkpoint is committed while the marker is missing.
 func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.Checkpoint) bool {
-	var older uint64
-	if len(kept) > 1 {
-		older = kept[1].Epoch
-	}
-	entries := own.Where(func(o archive.Object) bool { return o.Kind != archive.Backup })
-	slices.SortFunc(entries, func(a, b archive.Object) int { return cmp.Compare(a.After, b.After) })
-	var reached uint64
-	for _, o := range entries {
-		if o.After <= max(older, reached) {
-			reached = max(reached, o.Last)
-		}
-	}
-	return reached > marker.Begun
+	return own.Reach(kept) > marker.Begun
 }
 
 // keepMarker replaces a marker that has lost one copy, and deletes those that no process can still be looking for.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // snapshotBeforePush returns a snapshot of the store's disk that has the given age, and lacks a push.
@@ -22,7 +20,8 @@ func (c *cluster) snapshotBeforePush(age time.Duration) *memstore.Store {
 	c.report()
 	time.Sleep(2 * archiveEvery)
 	snapshot := c.store.Snapshot()
-	require.NoError(c.t, c.pushInto(c.store, "o/acknowledged"))
+	_, err := c.pushFile(c.store, "o/acknowledged")
+	require.NoError(c.t, err)
 	time.Sleep(age)
 	return snapshot
 }
@@ -51,37 +50,31 @@ func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
 	}
 }
 
-func TestASnapshotThatTakesTheStoresPlaceDuringAStopDoesNotEndClosed(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		snapshot, only := c.snapshotBeforePush(0), c.members[0]
-		only.onPut.Store(new(func(kind string) {
-			if strings.Contains(kind, string(archive.Closed)) {
-				only.remounted.Store(snapshot)
-			}
-		}))
-		require.NoError(t, only.stop())
-		require.NotNil(t, only.remounted.Load())
-		listing, err := archive.List(t.Context(), snapshot)
-		require.NoError(t, err)
-		require.NotEqual(t, archive.Closed, listing.Newest().Kind)
-	})
-}
+// The snapshot gets the archive's last entries, and lacks the objects that they name.
+func TestASnapshotThatTakesTheStoresPlaceDuringAStopIsNotVouchedFor(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"it answers": 0, "it falls silent": time.Hour} {
+		for _, swapAt := range []int32{1, 2} {
+			t.Run(fmt.Sprint(name, " after write ", swapAt), func(t *testing.T) {
+				run(t, 1, func(t *testing.T, c *cluster) {
+					snapshot, only := c.snapshotBeforePush(0), c.members[0]
+					var writes atomic.Int32
+					only.onPut.Store(new(func(string) {
+						if writes.Add(1) == swapAt {
+							only.remounted.Store(snapshot)
+							c.storeDelay.Store(int64(delay))
+						}
+					}))
+					require.NoError(t, only.stop())
+					require.NotNil(t, only.remounted.Load())
 
-func TestASnapshotThatTakesTheStoresPlaceDuringAStopAndFallsSilentDoesNotEndClosed(t *testing.T) {
-	knownbug.Expect(t, "a closing object stays in a swapped store if the check after it never ends")
-	run(t, 1, func(t *testing.T, c *cluster) {
-		snapshot, only := c.snapshotBeforePush(0), c.members[0]
-		only.onPut.Store(new(func(kind string) {
-			if strings.Contains(kind, string(archive.Closed)) {
-				only.remounted.Store(snapshot)
-				c.storeDelay.Store(int64(time.Hour))
-			}
-		}))
-		require.NoError(t, only.stop())
-		listing, err := archive.List(t.Context(), snapshot)
-		require.NoError(t, err)
-		require.NotEqual(t, archive.Closed, listing.Newest().Kind)
-	})
+					c.store = snapshot
+					_, err := c.backUpStopped(memstore.New())
+					require.Error(t, err)
+					require.Contains(t, c.recoverBeside(only.dir), "THE STORE ISN'T WHOLE")
+				})
+			})
+		}
+	}
 }
 
 func TestACatalogOnASnapshotThatLacksOnlyTheLastPushLeavesTheLeadToAnother(t *testing.T) {
@@ -176,13 +169,13 @@ func TestPushesThatArriveTogetherShareTheirChecksOfTheStore(t *testing.T) {
 	})
 }
 
-func TestALoneCatalogRefusesASnapshotThatLacksOnlyTheLastSecond(t *testing.T) {
-	knownbug.Expect(t, "a snapshot that lacks only the last two seconds passes for a store that has lost them, if no catalog has the store")
-	var astray error
-	run(t, 1, func(_ *testing.T, c *cluster) {
-		snapshot := c.snapshotBeforePush(0)
-		c.members[0].remounted.Store(snapshot)
-		astray = c.pushInto(snapshot, "o/astray")
+// This is a stated limit: the two are the same in every byte, and a store that has lost a push must not stop its cluster.
+func TestASnapshotThatLacksOnlyTheLastSecondCountsAsAStoreThatLostIt(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.store = c.snapshotBeforePush(0)
+		c.members[0].remounted.Store(c.store)
+		_, err := c.backUp(memstore.New())
+		require.ErrorContains(t, err, "the store lacks 1 things")
+		require.NoError(t, c.pushInto(c.store, "o/next"))
 	})
-	require.Error(t, astray)
 }

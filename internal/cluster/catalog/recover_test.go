@@ -46,15 +46,16 @@ func TestAnOldStoreProvesNothingBesideADiskOfALaterGeneration(t *testing.T) {
 		c.create(nil, 1)
 		require.NoError(t, m.stop())
 		oldStore, oldDisk := c.copyOfStore(), copyOfFolder(t, m.dir)
-		require.Empty(t, c.recoverBeside(m.dir))
+		const diskIsAhead = "has entries that this recovery can't use: the store is an old copy"
+		require.NotContains(t, c.recoverBeside(m.dir), diskIsAhead)
 		m.runFor(3 * time.Second)
 		c.set(&wire.SetRepo{Name: "o/later"})
 		require.NoError(t, m.stop())
-		require.Empty(t, c.recoverBeside(m.dir, oldDisk), "a disk from before a recovery has nothing more")
+		require.NotContains(t, c.recoverBeside(m.dir, oldDisk), diskIsAhead, "a disk from before a recovery has nothing more")
 
 		c.store = oldStore
-		require.Contains(t, c.recoverBeside(m.dir), "the store is an old copy")
-		require.Contains(t, c.recoverBeside(), "An earlier run", "nor may the next machine's run bring the tokens back")
+		require.Contains(t, c.recoverBeside(m.dir), diskIsAhead)
+		require.Contains(t, c.recoverBeside(), "All tokens but the admin's end", "nor may the next machine's run bring the tokens back")
 	})
 }
 
@@ -84,17 +85,16 @@ func TestARecoveryPassesAnUnreadObjectOnlyIfOthersHoldItsWrites(t *testing.T) {
 		c.create(nil, 45)
 		require.NoError(t, c.members[0].stop())
 		for _, name := range c.store.Names() {
-			repos, loss := recoverable(t, failing(c.store, name))
-			require.Equal(t, []any{uint64(45), ""}, []any{repos, loss}, name)
+			requireRecoversAll(t, failing(c.store, name), 45, name)
 		}
 
 		listing, err := archive.List(t.Context(), c.store)
 		require.NoError(t, err)
-		var closing []string
-		for _, o := range listing.Where(func(o archive.Object) bool { return o.Kind == archive.Closed }) {
-			closing = append(closing, o.Name)
+		var last []string
+		for _, o := range listing.Where(func(o archive.Object) bool { return o.Last == listing.Newest().Last }) {
+			last = append(last, o.Name)
 		}
-		for _, unread := range [][]string{closing, c.store.Names()} {
+		for _, unread := range [][]string{last, c.store.Names()} {
 			_, err = recovery.Prepare(t.Context(), recovery.Config{Store: failing(c.store, unread...), Work: t.TempDir()})
 			require.ErrorIs(t, err, objstore.ErrUnread)
 		}
@@ -132,25 +132,7 @@ func TestANewClusterDoesNotTakeAnotherClustersStore(t *testing.T) {
 	})
 }
 
-// A supervisor stops its etcd member once its catalog has ended, and the leader needs a quorum to close the log.
-func TestAFollowerThatIsStoppedWithTheLeaderOutlastsTheClose(t *testing.T) {
-	run(t, 2, func(t *testing.T, c *cluster) {
-		leads, follows := c.roles()
-		leads.toLog.set(true)
-		time.AfterFunc(time.Second, func() { leads.toLog.set(false) })
-		go func() { _ = leads.stop() }() // The cleanup waits for it.
-		require.NoError(t, follows.stop())
-
-		last, err := c.log.Read(t.Context(), c.head())
-		require.NoError(t, err)
-		batch := &wire.Batch{}
-		require.NoError(t, batch.UnmarshalVT(last[0].Payload))
-		require.True(t, batch.Closed)
-		time.Sleep(closeTimeout)
-	})
-}
-
-func TestAStopIsCleanThoughItCutsShortACheckOfTheStore(t *testing.T) {
+func TestAStopArchivesTheWholeLogThoughItCutsShortACheckOfTheStore(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		only := c.members[0]
 		time.Sleep(3 * archiveEvery)
@@ -165,7 +147,7 @@ func TestAStopIsCleanThoughItCutsShortACheckOfTheStore(t *testing.T) {
 
 		listing, err := archive.List(t.Context(), c.store)
 		require.NoError(t, err)
-		require.Equal(t, archive.Closed, listing.Newest().Kind)
+		require.GreaterOrEqual(t, len(listing.Where(func(o archive.Object) bool { return o.Last == c.head() })), 2)
 	})
 }
 
@@ -199,15 +181,11 @@ func TestNewerCopiesThatArePutBackAfterARollbackLoseNothing(t *testing.T) {
 	}
 }
 
-// A leader that stops alone closes the archive, as at a stop of the whole cluster.
 func TestARecoveryIsRefusedJustAfterTheLeaderOfARunningClusterHasStopped(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		time.Sleep(5 * time.Second)
 		leads, _ := c.roles()
 		require.NoError(t, leads.stop())
-		listing, err := archive.List(t.Context(), c.store)
-		require.NoError(t, err)
-		require.Equal(t, archive.Closed, listing.Newest().Kind)
 
 		plan, err := recovery.Prepare(t.Context(), recovery.Config{Store: c.store, Work: t.TempDir()})
 		if err == nil {

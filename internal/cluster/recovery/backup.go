@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -37,9 +38,11 @@ type BackupConfig struct {
 	Cluster string
 	// Work is a folder with room for two copies of the catalog.
 	Work string
+	// StoppedLog is the last entries that every member of the cluster's etcd was asked to append, if all are stopped and at hand.
+	StoppedLog []log.Entry
 	// Verify reads what To already has, and replaces what is damaged.
 	Verify bool
-	// Restore fills a store for a recovery. It goes on past what is damaged in From, since there is no better copy to wait for.
+	// Restore fills a store for a recovery. From may be damaged, and needn't be current, since there is no better copy to wait for.
 	Restore bool
 }
 
@@ -74,7 +77,7 @@ type BackupResult struct {
 }
 
 // Backup brings a backup up to date with every write that was answered before the call. It may run
-// while the cluster does. If the store can't show that it has them all, the backup still gets what
+// while the cluster does. If the cluster doesn't show that the store has them all, the backup still gets what
 // the store has, and the result comes with ErrUnproved.
 func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	listing, err := archive.List(ctx, config.From)
@@ -97,28 +100,19 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 		return nil, err
 	}
 	for wasOvertaken := false; ; {
-		s := &source{store: config.From, work: config.Work}
-		proved, err := s.listOnceCurrent(ctx, id)
+		h, proved, err := c.foldCurrent(ctx)
 		if err != nil {
 			return nil, err
 		}
-		h, err := s.foldForBackup(ctx)
-		if err != nil {
-			return nil, err
-		}
-		c.archive = s.listing
 		err = c.finish(ctx, h, earlier)
 		h.close()
-		if wasOvertaken && errors.Is(err, errOvertaken) {
-			err = nil // It might never get ahead of the others, and the target has a later state than h.
-		}
 		switch {
-		case errors.Is(err, errOvertaken):
+		case errors.Is(err, ErrOvertaken) && !wasOvertaken: // Only once, as it might never get ahead of the others.
 			wasOvertaken = true
 			slog.Info("another run has stored a later state meanwhile; going on from there")
 		case errors.Is(err, errMoveOn):
 			slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
-		case err == nil && !proved:
+		case err == nil && !proved && !config.Restore:
 			return c.result(), ErrUnproved
 		default:
 			return c.result(), err
@@ -176,7 +170,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
 		return err
 	}
-	if meta.Epoch == earlier.Newest().Last && !c.Verify {
+	if meta.Epoch == earlier.Newest().Last && !c.Verify && c.targetHasCatalog(ctx, earlier) {
 		return c.trimNotes(ctx, h)
 	}
 	uploaded, err := h.checkpoint(ctx, c.To, parent)
@@ -204,13 +198,13 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	return c.trimNotes(ctx, h)
 }
 
-// errOvertaken means that another run has stored a later state meanwhile, and so may have pruned what this one's needs.
-var errOvertaken = errors.New("another run has stored a later state")
+// ErrOvertaken means that another run has stored a later state meanwhile, and so may have pruned what this one's needs.
+var ErrOvertaken = errors.New("other runs keep storing later states in the destination, so this one vouches for none; run one at a time")
 
 func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
 	marks, err := c.claimTarget(ctx, c.cluster)
 	if err == nil && marks.Newest().Last > h.epoch() {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	return err
 }
@@ -241,6 +235,19 @@ func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archiv
 	})
 }
 
+// targetHasCatalog reports whether the last listing showed both checkpoints that the newest of these marks names.
+func (c *copier) targetHasCatalog(ctx context.Context, marks archive.Listing) bool {
+	mark, err := archive.ReadNewest(ctx, c.To, marks)
+	for _, saved := range mark.GetAnchor() {
+		for part := range saved.Parts() {
+			if !c.targetHas(part) {
+				return false
+			}
+		}
+	}
+	return err == nil
+}
+
 // earlierSpare returns what can be used again of the last run's spare, or nil.
 func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wire.Checkpoint {
 	mark, err := archive.ReadNewest(ctx, c.To, earlier)
@@ -261,7 +268,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 	}
 	// Other runs may have ended since this one began. One with a later state knows of losses that h doesn't.
 	if marks.Newest().Last > h.epoch() {
-		return nil
+		return ErrOvertaken
 	}
 	kept, err := c.marksToKeep(h, marks)
 	if err != nil {

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,8 +49,8 @@ type copier struct {
 	// lastGiven is when the source was last seen to work.
 	lastGiven atomic.Pointer[time.Time]
 
-	// has holds the target's names as last listed, as hashes: there may be 100 million.
-	has map[[16]byte]struct{}
+	// listed is what the target had at its last listing.
+	listed objstore.Inventory
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
@@ -87,15 +86,7 @@ func (c *copier) result() *BackupResult {
 	return &result
 }
 
-func hashOf(name string) [16]byte {
-	sum := sha256.Sum256([]byte(name))
-	return [16]byte(sum[:16])
-}
-
-func (c *copier) targetHas(name string) bool {
-	_, ok := c.has[hashOf(name)]
-	return ok
-}
+func (c *copier) targetHas(name string) bool { return c.listed.Has(name) }
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
 func (c *copier) trusts(name string) bool { return !c.verifying && !c.spoilt.has(name) }
@@ -104,22 +95,8 @@ func (c *copier) trusts(name string) bool { return !c.verifying && !c.spoilt.has
 // returns the catalog's own newest checkpoint if the target now has that whole.
 func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
 	for range maxPasses {
-		c.has, c.lacking = map[[16]byte]struct{}{}, map[string]error{}
-		err = c.To.List(ctx, func(name string) error {
-			c.has[hashOf(name)] = struct{}{}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
 		before := c.copied.Load()
-		err = h.Read(func(v *state.View) (err error) {
-			own, err = c.pass(ctx, v)
-			if err != nil {
-				return err
-			}
-			return c.forgive(ctx, v)
-		})
+		own, err = c.listAndCopy(ctx, h)
 		if err != nil {
 			return nil, err
 		}
@@ -135,6 +112,41 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 		}
 	}
 	return nil, errors.New("the destination doesn't list the objects that it has taken")
+}
+
+// listAndCopy makes one pass, and leaves in lacking what h needs and neither store has.
+func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
+	c.lacking = map[string]error{}
+	c.listed, err = objstore.TakeInventory(ctx, c.To)
+	if err != nil {
+		return nil, err
+	}
+	err = h.Read(func(v *state.View) (err error) {
+		own, err = c.pass(ctx, v)
+		if err != nil {
+			return err
+		}
+		return c.forgive(ctx, v)
+	})
+	return own, err
+}
+
+// lackIn lists a store, and returns what a cluster that started from h would miss there.
+// That is what a restore into it would have to fetch, so it makes a pass from a source that has nothing.
+func (h *history) lackIn(ctx context.Context, store objstore.Store) (lack state.Lack, _ error) {
+	c := newCopier(BackupConfig{From: emptySource{}, To: store, Restore: true}, h.Meta().Cluster.Id)
+	_, err := c.listAndCopy(ctx, h)
+	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
+		lack.Add(what)
+	}
+	return lack, err
+}
+
+// emptySource is a store that is only read, and has no object.
+type emptySource struct{ objstore.Store }
+
+func (emptySource) Get(context.Context, string, int64, int64) ([]byte, error) {
+	return nil, objstore.ErrNotFound
 }
 
 // judgeLacking gives up on a missing object once two successive states have both needed it.

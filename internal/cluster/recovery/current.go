@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -25,42 +28,83 @@ const (
 var (
 	// ErrUnproved means that a backup is whole, and may lack answered writes.
 	ErrUnproved = errors.New("the backup has all that the store has, but may lack writes that were answered later, revocations included: " +
-		"the cluster didn't stop cleanly, and no catalog is copying its log to the store. Start or mend the cluster, and run this again")
+		"no cluster has shown that this store is current. If the cluster has moved to another store, name that. " +
+		"Otherwise start or mend the cluster, and run this again. For a `spur up` that was stopped, giving its --data is enough")
 	errTwoCopies = errors.New("two copies of the cluster have written to this store, so a backup might be of either; " +
 		"docs/recovery.md says how to end one")
 )
 
-// listOnceCurrent lists the archive once it holds every write that was answered before the call. It
-// reports false if the archive stands still, with no mark that says that nothing followed.
-func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bool, _ error) {
-	var found, reached uint64 // the archive's last epoch at the first listing, and at the latest
-	var grew time.Time
-	for {
-		listing, err := archive.List(ctx, s.store)
+// foldCurrent returns the history in the source, and whether that is proved to have every write that was answered before the backup began.
+//
+// Nothing that lies in a store can prove that, since it would still lie there after the cluster had gone on with a copy.
+// The proof must come from the cluster: either its leader is seen to extend this archive, or its etcd ends where the archive does.
+func (c *copier) foldCurrent(ctx context.Context) (h *history, proved bool, err error) {
+	s := &source{store: c.From, work: c.Work}
+	if err := s.list(ctx, c.cluster); err != nil {
+		return nil, false, err
+	}
+	end := s.listing.Newest()
+	isStopped := slices.ContainsFunc(c.StoppedLog, func(e log.Entry) bool { return e.Epoch >= end.Last })
+	if !isStopped && end.Kind != archive.Backup {
+		proved, err = s.listOnceCurrent(ctx, c.cluster)
 		if err != nil {
+			return nil, false, err
+		}
+	}
+	c.archive = s.listing
+	h, err = s.foldForBackup(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	return h, proved || endsAt(c.StoppedLog, h.Position()), nil
+}
+
+// endsAt reports whether a stopped etcd has an entry, and was offered no write and no other store after it.
+func endsAt(proposed []log.Entry, end log.Position) (found bool) {
+	for _, entry := range proposed {
+		found = found || entry.Position == end
+		if entry.Epoch <= end.Epoch {
+			continue
+		}
+		batch := &wire.Batch{}
+		err := batch.UnmarshalVT(entry.Payload)
+		if err != nil || len(batch.Commands) > 0 || batch.StoreMarker != nil {
+			return false
+		}
+	}
+	return found
+}
+
+func (s *source) list(ctx context.Context, cluster string) error {
+	listing, err := archive.List(ctx, s.store)
+	s.listing = listing.Of(cluster)
+	return err
+}
+
+// listOnceCurrent lists the archive again until it holds every write that was answered before
+// the last listing. It reports false if the archive stands still.
+func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bool, _ error) {
+	found := s.listing.Newest().Last
+	reached, grew := found, time.Now()
+	for time.Since(grew) <= leaderWait {
+		if !wait.Sleep(ctx, listEvery) {
+			return false, ctx.Err()
+		}
+		if err := s.list(ctx, cluster); err != nil {
 			return false, err
 		}
-		s.listing = listing.Of(cluster)
 		newest := s.listing.Newest()
-		if grew.IsZero() {
-			found = newest.Last
-		}
-		if grew.IsZero() || newest.Last > reached {
+		if newest.Last > reached {
 			reached, grew = newest.Last, time.Now()
 		}
 		fresh := s.listing.Where(func(o archive.Object) bool {
 			return o.Last > found && o.Writer == newest.Writer && o.Kind == archive.Open
 		})
-		if newest.Kind.Final() || countSuccessive(fresh) >= provingObjects {
+		if countSuccessive(fresh) >= provingObjects {
 			return true, nil
 		}
-		if time.Since(grew) > leaderWait {
-			return false, nil
-		}
-		if !wait.Sleep(ctx, listEvery) {
-			return false, ctx.Err()
-		}
 	}
+	return false, nil
 }
 
 // countSuccessive counts those of one leader's objects that were each begun after the one before was stored. The

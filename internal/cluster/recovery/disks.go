@@ -56,6 +56,8 @@ func (s *source) dropUnusedSeeds(ctx context.Context, disks []disk) error {
 			return err
 		case slices.ContainsFunc(disks, func(d disk) bool { return d.meta.Cluster.History() == seed.Cluster.History() }):
 			return nil
+		case !seed.AcceptedLoss: // An earlier release's, which kept the tokens. A recovery that goes on from it ends them.
+			return nil
 		case s.unusedSeed == nil:
 			s.unusedSeed = seed
 		}
@@ -165,4 +167,32 @@ func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
 		return nil, err
 	}
 	return kept, nil
+}
+
+// ErrNoDisk means that no catalog's disk was there to say what a store should have.
+var ErrNoDisk = errors.New("no catalog's disk was found")
+
+// CompareWithDisks lists a store, which needn't exist, and returns what it lacks of all that the newest of these catalogs holds.
+func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string) (lack state.Lack, err error) {
+	disks, err := readDisks(paths)
+	if err != nil || len(disks) == 0 {
+		return lack, cmp.Or(err, ErrNoDisk)
+	}
+	listing, unlisted := archive.List(ctx, store)
+	inventory, err := objstore.TakeInventory(ctx, store)
+	if err := cmp.Or(unlisted, err); err != nil && !errors.Is(err, objstore.ErrNoStore) {
+		return lack, err
+	}
+	st, err := state.Open(vfs.Default, disks[0].path)
+	if err != nil {
+		return lack, err
+	}
+	err = st.Read(func(v *state.View) error {
+		lack = v.LackOf(inventory, listing.Of(v.Meta().Cluster.Id).Where(v.Owns))
+		if marker := v.Meta().StoreMarker; marker != nil && !slices.ContainsFunc(marker.Copies, inventory.Has) {
+			lack.Add("the cluster's marker")
+		}
+		return nil
+	})
+	return lack, errors.Join(err, st.Close())
 }

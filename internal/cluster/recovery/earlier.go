@@ -2,9 +2,8 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -40,26 +39,44 @@ func mayNeed(marks archive.Listing, object string) bool {
 	return len(marks) > 0 && begun <= marks.Newest().Last
 }
 
-// EarlierStates returns those that a backup has, oldest first. It leaves out any whose marks can't be read.
-func EarlierStates(ctx context.Context, backup objstore.Store) (states []EarlierState, _ error) {
+// EarlierStates returns those of a backup's that a listing shows to be whole, oldest first. A mark alone doesn't show that:
+// it may have landed after another run had pruned its objects. work is a folder with room for a copy of the catalog.
+func EarlierStates(ctx context.Context, backup objstore.Store, work string) (states []EarlierState, _ error) {
 	listing, err := archive.List(ctx, backup)
 	if err != nil {
 		return nil, err
 	}
-	for _, o := range listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last < listing.Newest().Last }) {
-		if slices.ContainsFunc(states, func(s EarlierState) bool { return s.Epoch == o.Last }) {
-			continue
-		}
-		mark, err := archive.Read(ctx, backup, o)
-		if unusable(err) || errors.Is(err, objstore.ErrUnread) {
-			continue
-		}
+	marks := listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last < listing.Newest().Last })
+	for len(marks) > 0 {
+		s := &source{store: backup, work: work, listing: marks.Where(func(o archive.Object) bool { return o.Last == marks[0].Last })}
+		marks = marks[len(s.listing):]
+		whole, err := s.wholeState(ctx)
 		if err != nil {
 			return nil, err
 		}
-		states = append(states, EarlierState{Epoch: o.Last, AsOf: time.UnixMilli(mark.TimeMs)})
+		if whole != nil {
+			states = append(states, *whole)
+		}
 	}
 	return states, nil
+}
+
+// wholeState returns the state that the listed marks name. If that isn't whole, it warns and returns nil.
+func (s *source) wholeState(ctx context.Context) (*EarlierState, error) {
+	h, err := s.fromStore(ctx)
+	if h == nil {
+		return nil, err
+	}
+	defer h.close()
+	lack, err := h.lackIn(ctx, s.store)
+	if err != nil {
+		return nil, err
+	}
+	if lack.Count > 0 {
+		slog.Warn("the backup has only a part of one earlier state", "epoch", h.epoch(), "lacks", lack.String())
+		return nil, nil
+	}
+	return &EarlierState{Epoch: h.epoch(), AsOf: h.asOf}, nil
 }
 
 func namesState(o archive.Object) bool {

@@ -12,8 +12,10 @@ import (
 const whatLossMeans = "Any kind of write may be among them: pushes, and revocations too. A reader who was removed, or a\n" +
 	"repository that was deleted or made private, then comes back as it was before. All tokens but the admin's end."
 
-// describeLoss says which answered writes a history may lack, or "" if the archive proves that it lacks none.
-// That proof is only as new as the store, so a disk that has gone further overrules it.
+const ifLeftBehind = "If the cluster ran later than that, this store is an old copy, and every write since is lost: use the newer one."
+
+// describeLoss says which answered writes a history may lack. Some always may: only etcd could show
+// that the cluster never went on with another copy of this store.
 func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 	var lost archive.Listing
 	var ahead []disk
@@ -26,7 +28,6 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 		return "", err
 	}
 	end := s.listing.Newest()
-	stoppedCleanly := end.Kind == archive.Closed && end.Last == h.epoch()
 	var loss string
 	switch {
 	case len(lost) > 0:
@@ -39,21 +40,17 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 	case len(ahead) > 0:
 		loss = fmt.Sprintf("%s has entries that this recovery can't use: the store is an old copy, or that disk is damaged or another\n"+
 			"copy's. If you have a newer store, use that. Otherwise writes that were answered after %s may be lost.", ahead[0].path, h.when())
-	case stoppedCleanly && s.unusedSeed.GetAcceptedLoss():
-		loss = fmt.Sprintf("An earlier run of this command found that writes may be lost that were answered after %s.", h.when())
-	case stoppedCleanly:
-		return "", nil
 	case len(s.listing) == 0:
 		loss = fmt.Sprintf("The store has no copy of the log, so all comes from %s.\n"+
 			"Writes that were answered just before that catalog stopped, or afterwards, may be lost.", h.disk)
 	case h.disk != "":
-		loss = fmt.Sprintf("The cluster didn't stop cleanly. Every write in the store or on %s is kept.\n"+
+		loss = fmt.Sprintf("Every write in the store or on %s is kept. The store has the log up to %s.\n"+
 			"If that disk is an old copy, or another catalog led last, writes may be lost that were answered\n"+
-			"in the cluster's last 5 seconds, or while the store was down.", h.disk)
+			"in the cluster's last 5 seconds, or while the store was down.\n%s", h.disk, h.when(), ifLeftBehind)
 	default:
-		loss = fmt.Sprintf("The cluster didn't stop cleanly, and the store has its log up to %s. Writes may be\n"+
-			"lost that were answered in the cluster's last 5 seconds, or while the store was down. A catalog's disk\n"+
-			"may have them: if one has survived, run this on its machine.", h.when())
+		loss = fmt.Sprintf("The store has the log up to %s. After a crash, writes may be lost that were\n"+
+			"answered in the cluster's last 5 seconds, or while the store was down. A catalog's disk may have them:\n"+
+			"if one has survived, run this on its machine.\n%s", h.when(), ifLeftBehind)
 	}
 	return loss + "\n" + whatLossMeans, nil
 }
@@ -62,5 +59,8 @@ func (h *history) when() string {
 	if h.asOf.IsZero() {
 		return fmt.Sprint("epoch ", h.epoch())
 	}
-	return h.asOf.UTC().Format(time.DateTime + " MST")
+	return Moment(h.asOf)
 }
+
+// Moment writes a time as the messages of backups and recoveries give it.
+func Moment(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }

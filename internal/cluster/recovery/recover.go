@@ -41,7 +41,7 @@ type Recovery struct {
 	Cluster *wire.Cluster
 	// Repos counts the repositories that it brings back.
 	Repos uint64
-	// Loss says which answered writes may be missing. It is empty if provably none is.
+	// Loss says which answered writes may be missing, and what the store lacks. The operator must accept it before Commit.
 	Loss string
 
 	store objstore.Store
@@ -105,6 +105,8 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err error) {
 	if s.unusedSeed != nil && (r.history == nil || r.history.epoch() < s.unusedSeed.Recovered) {
 		r.Cluster, r.done = s.unusedSeed.Cluster, true
+		r.Loss = fmt.Sprintf("The store holds a recovery from %s, at which answered writes may have been lost.\n%s\n%s",
+			Moment(time.UnixMilli(s.unusedSeed.TimeMs)), ifLeftBehind, whatLossMeans)
 		return nil
 	}
 	if err := s.checkUnread(r.history); err != nil {
@@ -124,6 +126,14 @@ func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err err
 		return err
 	}
 	r.Loss, err = s.describeLoss(r.history, disks)
+	if err != nil {
+		return err
+	}
+	lack, err := r.history.lackIn(ctx, r.store)
+	if lack.Count > 0 {
+		r.Loss += fmt.Sprintf("\nTHE STORE ISN'T WHOLE. It lacks %v.\n"+
+			"If it is a copy that wasn't finished, finish that first. Otherwise the cluster repairs what it can.", lack)
+	}
 	return err
 }
 
@@ -164,9 +174,7 @@ func checkHolds(ctx context.Context, store objstore.Store, cluster string) error
 // checkStopped fails if the archive has grown since it was listed.
 func (r *Recovery) checkStopped(ctx context.Context) error {
 	before := r.listing.Of(r.Cluster.Id).Newest()
-	// A leader that stops alone closes the archive too, and then another takes over.
-	mayGrow := !before.Kind.Final() || before.Kind == archive.Closed
-	if mayGrow && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
+	if !before.Kind.Final() && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
 		return ctx.Err()
 	}
 	now, err := archive.List(ctx, r.store)
@@ -189,7 +197,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	name := "recovery#" + rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: r.Loss != ""}
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: true}
 	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
 	if err != nil {
 		return err
@@ -212,7 +220,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
-	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), r.Loss != ""
+	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), true
 	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)
 		return nil

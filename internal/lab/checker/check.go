@@ -121,7 +121,7 @@ func (j judge) refusal(codes ...string) {
 	if r == nil {
 		return
 	}
-	if j.call.is(http.StatusUnauthorized) && j.tokensEnded(j.call.window) {
+	if j.call.is(http.StatusUnauthorized) && j.recovered(j.call.window) {
 		codes = append(codes, "unauthenticated")
 	}
 	temporary := r.Code == "rate_limited" || r.Code == "unavailable"

@@ -7,23 +7,18 @@ import (
 
 // recovery is a span in which the cluster was stopped, and recovered or restored. No write of the
 // load's may be lost in it: whoever runs it sees to that, by holding the writes and keeping a copy.
-type recovery struct {
-	window
-	EndsTokens bool `json:"ends_tokens,omitempty"`
-}
+type recovery struct{ window }
 
-// BeginRecovery says that snapshots may end from now on, and with endsTokens that all tokens will. The
+// BeginRecovery says that snapshots may end from now on, and that all tokens will. The
 // caller must call end, until that succeeds, once the cluster answers again.
-func (l *Load) BeginRecovery(endsTokens bool) (end func(context.Context) error) {
+func (l *Load) BeginRecovery() (end func(context.Context) error) {
 	began := l.now()
 	return func(ctx context.Context) error {
-		if endsTokens {
-			if err := l.signIn(ctx); err != nil {
-				return err
-			}
+		if err := l.signIn(ctx); err != nil {
+			return err
 		}
 		// A client may have taken its old token a moment ago, and not have begun its call yet.
-		l.recorder.add(event{Recovery: &recovery{window: window{began, l.now() + slack}, EndsTokens: endsTokens}})
+		l.recorder.add(event{Recovery: &recovery{window{began, l.now() + slack}}})
 		return nil
 	}
 }
@@ -35,17 +30,9 @@ func (h *history) recovered(w window) bool {
 	return slices.ContainsFunc(h.recoveries, func(r *recovery) bool { return r.overlaps(w) })
 }
 
-// tokensEnded reports whether the load's own tokens may have been out of date during a window.
-func (h *history) tokensEnded(w window) bool {
-	return slices.ContainsFunc(h.recoveries, func(r *recovery) bool { return r.EndsTokens && r.overlaps(w) })
-}
-
-// endTokens enters each recovery that ends tokens as a revocation for every user.
+// endTokens enters each recovery as a revocation for every user.
 func (h *history) endTokens() {
 	for _, r := range h.recoveries {
-		if !r.EndsTokens {
-			continue
-		}
 		for user := range h.tokens {
 			h.tokens[user] = append(h.tokens[user], assignment[int]{effect{window: r.window, fenced: r.End}, 0})
 		}

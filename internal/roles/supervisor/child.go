@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -80,4 +81,10 @@ func (o *output) lastLines() string {
 		lines = rest
 	}
 	return string(bytes.TrimSpace(lines))
+}
+
+// lastLine is where a process that ends itself gives its reason.
+func (o *output) lastLine() string {
+	lines := o.lastLines()
+	return lines[strings.LastIndexByte(lines, '\n')+1:]
 }

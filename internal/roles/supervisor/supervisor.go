@@ -118,6 +118,9 @@ func (s *Supervisor) keep(ctx, stop context.Context, child *Child) {
 		if ctx.Err() != nil {
 			return
 		}
+		if failed {
+			err = fmt.Errorf("%w: %s", err, output.lastLine())
+		}
 		s.Log.Warn("a process ended, and will be restarted", "name", child.Name, "how", err, "log", output.Filename)
 		if s.OnExit != nil {
 			s.OnExit(Exit{child.Name, failed, output.lastLines()})

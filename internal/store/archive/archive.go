@@ -30,22 +30,20 @@ const magic = "SPURLOG\x01"
 // Kind says what the end of an object means.
 type Kind string
 
-// The kinds of object.
+// The kinds of object. Earlier releases also wrote "closed" ones at a stop, which are read as any other entries are.
 const (
 	// Open is the usual kind: more entries may have followed.
 	Open Kind = "open"
 	// Partial ends before the entry that was the newest when it was begun. Its leader is catching up.
 	Partial Kind = "partial"
-	// Closed ends with a clean shutdown. No write is answered after it until the archive has later objects.
-	Closed Kind = "closed"
-	// Seed is the start of a generation, from which a catalog fills an empty etcd. It is closed too.
+	// Seed is the start of a generation, from which a catalog fills an empty etcd.
 	Seed Kind = "seed"
 	// Backup names the checkpoint of a complete backup, and holds no entries.
 	Backup Kind = "backup"
 )
 
-// Final reports whether an archive that ends with this kind has no leader that may extend it at any moment.
-func (k Kind) Final() bool { return k != Open && k != Partial }
+// Final reports whether a command, and no leader, writes objects of this kind. It writes each twice.
+func (k Kind) Final() bool { return k == Seed || k == Backup }
 
 // Object is what a name says of one object of the archive.
 type Object struct {
@@ -113,6 +111,22 @@ func (l Listing) Newest() Object {
 		return Object{}
 	}
 	return l[len(l)-1]
+}
+
+// Reach returns the epoch up to which the objects hold every entry that follows the older of the catalog's checkpoints.
+func (l Listing) Reach(kept []*wire.Checkpoint) (reached uint64) {
+	var older uint64
+	if len(kept) > 1 {
+		older = kept[1].Epoch
+	}
+	entries := l.Where(func(o Object) bool { return o.Kind != Backup })
+	slices.SortFunc(entries, func(a, b Object) int { return cmp.Compare(a.After, b.After) })
+	for _, o := range entries {
+		if o.After <= max(older, reached) {
+			reached = max(reached, o.Last)
+		}
+	}
+	return reached
 }
 
 // NewTail returns a tail with these entries, which must be consecutive and at least one.

@@ -26,7 +26,7 @@ func stored(t *testing.T, data []byte) (*wire.LogTail, error) {
 	store.Plant(fixtureName, data)
 	listing, err := archive.List(t.Context(), store)
 	require.NoError(t, err)
-	require.Equal(t, archive.Listing{{Name: fixtureName, Cluster: "example", Writer: 0xab, Kind: archive.Closed, After: 40, Last: 42}}, listing)
+	require.Equal(t, archive.Listing{{Name: fixtureName, Cluster: "example", Writer: 0xab, Kind: "closed", After: 40, Last: 42}}, listing)
 	return archive.Read(t.Context(), store, listing[0])
 }
 

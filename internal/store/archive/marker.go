@@ -25,8 +25,8 @@ const (
 	adoptionLabel = "adopted"
 )
 
-// ErrOtherStore means that a store works, and lacks the marker that the log names.
-var ErrOtherStore = errors.New("this object store isn't the cluster's, or has lost its objects: it lacks the marker that the log names. " +
+// ErrOtherStore means that a store works, and lacks the marker that the log names, or is refused for what else it lacks.
+var ErrOtherStore = errors.New("this object store isn't the cluster's, or has lost its objects. " +
 	"Give every process the same --store. If the cluster's store is lost, see `spur adopt-store` and `spur recover`")
 
 // ErrCopy means that a store has the marker, and isn't where that was stored.

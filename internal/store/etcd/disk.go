@@ -8,12 +8,16 @@ import (
 	"os"
 	"path/filepath"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/internal/store/log"
 )
 
 // tail is the last entry of a Raft log. An empty or unreadable log has the zero tail.
@@ -34,13 +38,13 @@ type disk struct {
 	suspect bool
 }
 
-func readDisk(dir string, log *slog.Logger) disk {
+func readDisk(dir string, logger *slog.Logger) disk {
 	d := disk{dir: dir}
 	_, err := os.Stat(d.marker())
 	d.suspect = err == nil
 	if !d.empty() {
 		if d.tail, err = readTail(datadir.ToWALDir(dir)); err != nil {
-			log.Error("the Raft log is damaged", "error", err)
+			logger.Error("the Raft log is damaged", "error", err)
 			d.suspect = true
 		}
 	}
@@ -66,21 +70,48 @@ func claim(config *Config) error {
 	return err
 }
 
-func readTail(dir string) (tail, error) {
+// readRaftLog returns a snapshot and the entries that follow it. That is the newest one but skip, or else the oldest.
+func readRaftLog(dir string, skip int) (*walpb.Snapshot, []*raftpb.Entry, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
-		return tail{}, err
+		return nil, nil, err
 	}
 	snapshot := &walpb.Snapshot{}
 	if len(snapshots) > 0 {
-		snapshot = snapshots[len(snapshots)-1]
+		snapshot = snapshots[max(0, len(snapshots)-1-skip)]
 	}
 	reader, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
 	if err != nil {
-		return tail{}, err
+		return nil, nil, err
 	}
 	defer reader.Close()
 	_, _, entries, err := reader.ReadAll()
+	return snapshot, entries, err
+}
+
+// LastProposals reads the folder of a stopped member, and changes nothing in it. It returns the last entries
+// that the member was asked to append. Some may have been refused, but none that it took since the first is left out.
+func LastProposals(dir string) ([]log.Entry, error) {
+	_, records, err := readRaftLog(datadir.ToWALDir(dir), 1) // Nothing may follow the newest snapshot.
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", dir, err)
+	}
+	var txns []*pb.TxnRequest
+	for _, record := range records {
+		if record.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		request := &pb.InternalRaftRequest{}
+		if err := proto.Unmarshal(record.Data, request); err != nil {
+			return nil, fmt.Errorf("read %s: %w", dir, err)
+		}
+		txns = append(txns, request.Txn)
+	}
+	return log.ProposedBy(txns)
+}
+
+func readTail(dir string) (tail, error) {
+	snapshot, entries, err := readRaftLog(dir, 0)
 	if err != nil {
 		return tail{}, err
 	}

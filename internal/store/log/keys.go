@@ -23,7 +23,9 @@ var (
 	anchorKey = []byte("/spur/anchor")
 )
 
-func entryKey(epoch uint64) []byte { return fmt.Appendf(nil, "/spur/entries/%016x", epoch) }
+const entryPrefix = "/spur/entries/"
+
+func entryKey(epoch uint64) []byte { return fmt.Appendf(nil, "%s%016x", entryPrefix, epoch) }
 
 func encodeHead(p Position) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{format}, p.Epoch), p.Hash[:]...)

@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (c *cluster) removeObjects(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.store.Delete(c.t.Context(), name))
+	}
+}
+
+func TestACopyThatLacksAnyOlderObjectIsRefusedAndTheOriginalStillServes(t *testing.T) {
+	type olderObjects struct{ bundle, tree, part string }
+	for name, lacking := range map[string]func(*cluster, olderObjects) []string{
+		"a bundle":                func(_ *cluster, old olderObjects) []string { return []string{old.bundle} },
+		"a tree":                  func(_ *cluster, old olderObjects) []string { return []string{old.tree} },
+		"a checkpoint's file":     func(_ *cluster, old olderObjects) []string { return []string{old.part} },
+		"a bundle and the marker": func(c *cluster, old olderObjects) []string { return append(markersIn(c.store), old.bundle) },
+		"entries of the archive": func(c *cluster, _ olderObjects) []string {
+			listing, err := archive.List(c.t.Context(), c.store)
+			require.NoError(c.t, err)
+			return []string{listing[2].Name, listing[3].Name}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				old := olderObjects{part: c.checkpointShard(""), bundle: c.pushBundle("o/a"), tree: c.upload(c.store, "tree")}
+				c.push("o/b", "1", &wire.Run{Object: old.tree})
+				time.Sleep(5 * archiveEvery)
+				only, original := c.members[0], c.store
+				require.NoError(t, only.stop())
+				c.store = c.copyOfStore()
+				c.removeObjects(lacking(c, old)...)
+				requireRefusesItsStore(t, only)
+
+				c.store = original
+				only.start()
+				c.pushBundle("o/next")
+			})
+		})
+	}
+}
+
+func TestACopyWithoutTheMarkerIsListedTooIfItIsSwappedUnderTheLeader(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		bundle := c.pushBundle("o/a")
+		time.Sleep(5 * archiveEvery)
+		c.store = c.copyOfStore()
+		c.removeObjects(append(markersIn(c.store), bundle)...)
+		c.members[0].remounted.Store(c.store)
+		time.Sleep(3 * unfitElectionAfter)
+		require.ErrorContains(t, c.members[0].stop(), "It lacks "+bundle)
+	})
+}
+
+func TestACopyTakesNoPushUntilItsListingEndsHoweverLongThatTakes(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.pushBundle("o/a")
+		require.NoError(t, c.members[0].stop())
+		c.store = c.copyOfStore()
+		c.listingTime.Store(int64(resumeTimeout + time.Minute))
+		c.members[0].runFor(2 * unfitElectionAfter)
+		require.Error(t, c.pushInto(c.store, "o/early"))
+		c.set(&wire.SetRepo{Name: "o/a"}) // A revocation doesn't wait.
+		time.Sleep(resumeTimeout + time.Minute)
+		require.NoError(t, c.pushInto(c.store, "o/next"))
+	})
+}
+
+func TestNothingVouchesForAStoreThatTheClusterHasLeft(t *testing.T) {
+	for name, leave := range map[string]func(*cluster){
+		"after a stop":     func(*cluster) {},
+		"after a recovery": func(c *cluster) { c.recoverBeside() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				only, old := c.members[0], c.store
+				c.create(nil, 1)
+				require.NoError(t, only.stop())
+				leave(c)
+				c.store = c.copyOfStore()
+				only.runFor(3 * time.Second)
+				c.set(&wire.SetRepo{Name: "o/later"})
+
+				c.store = old
+				backup := memstore.New()
+				_, err := c.backUp(backup)
+				require.ErrorIs(t, err, recovery.ErrUnproved)
+				require.EqualValues(t, 1, requireWhole(t, backup), "it is copied all the same")
+				require.NoError(t, only.stop())
+				_, err = c.backUpStopped(backup)
+				require.ErrorIs(t, err, recovery.ErrUnproved)
+				require.Contains(t, c.recoverBeside(), "this store is an old copy")
+			})
+		})
+	}
+}
+
+func TestAStoppedLogProvesAStoreCurrentOnlyIfBothEndTogether(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		only, oldLog := c.members[0], c.copyOfLog()
+		c.set(&wire.SetRepo{Name: "o/archived"})
+		require.NoError(t, only.stop())
+		result, err := c.backUpStopped(memstore.New())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Repos)
+
+		c.storeFull.Store(true)
+		only.start()
+		c.set(&wire.SetRepo{Name: "o/unarchived"})
+		require.NoError(t, only.stop())
+		_, err = c.backUpStopped(memstore.New())
+		require.ErrorIs(t, err, recovery.ErrUnproved)
+
+		c.log = oldLog
+		_, err = c.backUpStopped(memstore.New())
+		require.ErrorIs(t, err, recovery.ErrUnproved)
+	})
+}
+
+func TestABackupOfAStateThatTheDestinationHasStoresItsLostCatalogAgain(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.create(nil, 1)
+		require.NoError(t, c.members[0].stop())
+		backup := memstore.New()
+		for range 2 {
+			for _, part := range slices.DeleteFunc(backup.Names(), objstore.InArchive) {
+				require.NoError(t, backup.Delete(t.Context(), part))
+			}
+			_, err := c.backUpStopped(backup)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, requireWhole(t, backup))
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+)
+
+// Inventory is what one full listing of a store has shown. It keeps hashes, since there may be 100 million names.
+// The zero Inventory is that of an empty store.
+type Inventory struct{ sorted []nameHash }
+
+type nameHash [16]byte
+
+func hashName(name string) nameHash {
+	sum := sha256.Sum256([]byte(name))
+	return nameHash(sum[:])
+}
+
+func (h nameHash) compare(other nameHash) int { return bytes.Compare(h[:], other[:]) }
+
+// TakeInventory lists a store.
+func TakeInventory(ctx context.Context, store Store) (Inventory, error) {
+	var hashes []nameHash
+	err := store.List(ctx, func(name string) error {
+		hashes = append(hashes, hashName(name))
+		return nil
+	})
+	slices.SortFunc(hashes, nameHash.compare)
+	return Inventory{hashes}, err
+}
+
+// Has reports whether the listing showed an object.
+func (i Inventory) Has(name string) bool {
+	_, found := slices.BinarySearchFunc(i.sorted, hashName(name), nameHash.compare)
+	return found
+}
