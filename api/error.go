@@ -15,6 +15,7 @@ const (
 	CodeNotFound        = "not_found"
 	CodeBaseMismatch    = "base_mismatch"
 	CodeOtherSource     = "other_source"
+	CodeHasReaders      = "has_readers"
 	CodeSnapshotExpired = "snapshot_expired"
 	CodeChanged         = "changed"
 	CodeTooLarge        = "too_large"
@@ -32,6 +33,7 @@ var statusOfCode = map[string]int{
 	CodeNotFound:        http.StatusNotFound,
 	CodeBaseMismatch:    http.StatusConflict,
 	CodeOtherSource:     http.StatusConflict,
+	CodeHasReaders:      http.StatusConflict,
 	CodeSnapshotExpired: http.StatusGone,
 	CodeChanged:         http.StatusPreconditionFailed,
 	CodeTooLarge:        http.StatusRequestEntityTooLarge,

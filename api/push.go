@@ -19,8 +19,13 @@ type PushHeader struct {
 	Files int `json:"files"`
 	// Source says where the files come from, and is opaque to Spur. A repository without a
 	// source takes this one. One with another refuses the push, unless TakeOver is set.
-	Source   string `json:"source,omitempty"`
-	TakeOver bool   `json:"take_over,omitzero"`
+	Source string `json:"source,omitempty"`
+	// Origin stands in for Source, and must then be the repository's in every field.
+	Origin   *Origin `json:"origin,omitzero"`
+	TakeOver bool    `json:"take_over,omitzero"`
+	// Guess says that the sender isn't sure that these files belong in this repository. The
+	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
+	Guess bool `json:"guess,omitzero"`
 }
 
 // PushLine is one file of a push. It has Path or PathBase64, may have Attributes, and has exactly one of the other fields.

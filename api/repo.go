@@ -12,6 +12,8 @@ type RepoSettings struct {
 	Archived bool     `json:"archived"`
 	// Source is as in PushHeader. If it is nil, the repository keeps the one that it has.
 	Source *string `json:"source,omitzero"`
+	// Origin stands in for Source, and says more.
+	Origin *Origin `json:"origin,omitzero"`
 	// WebURL, too, is kept if it is nil.
 	WebURL *WebURL `json:"web_url,omitzero"`
 }
@@ -25,6 +27,7 @@ type RepoPatch struct {
 	Fork     *bool     `json:"fork,omitzero"`
 	Archived *bool     `json:"archived,omitzero"`
 	Source   *string   `json:"source,omitzero"`
+	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
 }
 
@@ -62,9 +65,10 @@ type Repo struct {
 	// Sync names that sync, and SyncError is its last failure. They are shown to the admin only.
 	Sync      string `json:"sync,omitempty"`
 	SyncError string `json:"sync_error,omitempty"`
-	// Readers, Source and Version are shown to the admin only.
+	// Readers, Source, Origin and Version are shown to the admin only.
 	Readers []string `json:"readers,omitempty"`
 	Source  string   `json:"source,omitempty"`
+	Origin  Origin   `json:"origin,omitzero"`
 	// Version changes with the settings, and is also the answer's ETag.
 	Version string `json:"version,omitempty"`
 }
@@ -79,9 +83,10 @@ type RepoList struct {
 
 // FormerName is a name that a repository with a source has lost, by a rename or a deletion.
 type FormerName struct {
-	// Name, Source and Commit are what it had then.
+	// Name, Source, Origin and Commit are what it had then.
 	Name    string `json:"name"`
 	Source  string `json:"source"`
+	Origin  Origin `json:"origin"`
 	Commit  string `json:"commit"`
 	Deleted bool   `json:"deleted"`
 	// CurrentName is empty after a deletion, and if the caller's token can't push there.

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/terminal"
@@ -27,12 +28,14 @@ func pushCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "push PATH...",
 		Short: "Index git repositories or plain folders",
-		Long: `Send each PATH to the server: a git repository's HEAD, a plain folder's files,
-or every repository under a folder. Only what the server lacks is uploaded.
+		Long: `Send the HEAD of each git repository at or under PATH to the server. If PATH is a
+plain folder, its other files become one more repository, without hidden folders
+and what git ignores. Only what the server lacks is uploaded.
 
 A repository under a folder is named by its path from there, and any other by the
 last two parts of its path. It starts private. A name that came from another
-source is refused, unless --repo gives it.`,
+source is refused, unless --repo gives it. A repository that others can read also
+needs --repo, unless PATH holds its indexed commit.`,
 		Example: `  spur push --repo acme/api --wait .
   spur push --public ~/src`,
 		Args: cobra.MinimumNArgs(1),
@@ -50,19 +53,27 @@ source is refused, unless --repo gives it.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	found, err := p.find(cmd.Context(), c, paths)
+	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	found, err := p.find(cmd.Context(), c, paths, options)
 	if err != nil {
 		return err
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
-	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	var status error
 	if options.Public != nil && !p.public {
 		status = closeUnreached(cmd, c, found.Unreached)
 	}
-	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
-		if result.Withheld != "" {
-			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s. If it is private and shouldn't be, give its path.\n", source.Path, result.Withheld)
+	found.PushAll(cmd.Context(), c, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
+		switch {
+		case errors.Is(err, gitpush.ErrNoRest):
+			return
+		case source.IsRest && api.HasCode(err, api.CodeForbidden):
+			notef(cmd.ErrOrStderr(), "Left out the files beside the repositories in %q, since this token can't push to %s.\n", source.Path, source.Name)
+			return
+		case result.Withheld != "":
+			notef(cmd.ErrOrStderr(), "--public doesn't apply to %q, since %s.\n", source.Path, result.Withheld)
+		case err == nil && p.public && p.repo == "" && !source.IsGit():
+			notef(cmd.ErrOrStderr(), "%q is a plain folder that others can read, so its later pushes need --repo %s.\n", source.Path, result.Repo)
 		}
 		if err == nil {
 			err = p.print(cmd, result)
@@ -78,21 +89,22 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 // closeUnreached lets --public=false on a folder reach all that the server has from under it.
 func closeUnreached(cmd *cobra.Command, c *client.Client, all []gitpush.Unreached) (status error) {
 	for _, unreached := range all {
-		names, err := unreached.MakePrivate(cmd.Context(), c)
-		for _, name := range names {
-			notef(cmd.ErrOrStderr(), "%s is now private, and keeps its old files.\n", name)
+		if !unreached.Repo.Public {
+			continue
 		}
-		if err != nil {
-			report(cmd, err)
+		if err := unreached.MakePrivate(cmd.Context(), c); err != nil {
+			report(cmd, fmt.Errorf("%s: %w", unreached.Repo.Name, err))
 			status = exitError
+			continue
 		}
+		notef(cmd.ErrOrStderr(), "%s is now private, and keeps its old files.\n", unreached.Repo.Name)
 	}
 	return status
 }
 
-func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string) (gitpush.Found, error) {
+func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string, options gitpush.Options) (gitpush.Found, error) {
 	if p.repo == "" {
-		return gitpush.DiscoverFor(ctx, c, paths)
+		return gitpush.DiscoverFor(ctx, c, paths, options)
 	}
 	if len(paths) > 1 {
 		return gitpush.Found{}, errors.New("--repo names one repository, so give one PATH")

@@ -65,6 +65,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 	}
 	printLink := func() { u.printLink(cluster) }
 	if len(u.paths) == 0 {
+		gitpush.ForgetStopped(ctx, admin)
 		printLink()
 		<-ctx.Done()
 		return nil

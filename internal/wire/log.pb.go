@@ -1400,7 +1400,9 @@ type SetRepo struct {
 	Archived *bool                  `protobuf:"varint,7,opt,name=archived,proto3,oneof" json:"archived,omitempty"`
 	NewName  *string                `protobuf:"bytes,8,opt,name=new_name,json=newName,proto3,oneof" json:"new_name,omitempty"`
 	Source   *string                `protobuf:"bytes,9,opt,name=source,proto3,oneof" json:"source,omitempty"`
-	WebUrl   *string                `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
+	// It goes with source. Without it, a source that stays keeps its own.
+	Origin *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
+	WebUrl *string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
 	// Drops the links if source replaces another, as a push does.
 	UnlinkOldSource bool `protobuf:"varint,90,opt,name=unlink_old_source,json=unlinkOldSource,proto3" json:"unlink_old_source,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1500,6 +1502,13 @@ func (x *SetRepo) GetSource() string {
 	return ""
 }
 
+func (x *SetRepo) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *SetRepo) GetWebUrl() string {
 	if x != nil && x.WebUrl != nil {
 		return *x.WebUrl
@@ -1514,6 +1523,123 @@ func (x *SetRepo) GetUnlinkOldSource() bool {
 	return false
 }
 
+// Origin is what is known of a source besides its place. Its fields are those of api.Origin.
+type Origin struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HostId         string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	HostCreated    int64                  `protobuf:"varint,2,opt,name=host_created,json=hostCreated,proto3" json:"host_created,omitempty"`
+	Sync           string                 `protobuf:"bytes,3,opt,name=sync,proto3" json:"sync,omitempty"`
+	Runner         string                 `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
+	Former         bool                   `protobuf:"varint,5,opt,name=former,proto3" json:"former,omitempty"`
+	RemoteClosedMs int64                  `protobuf:"varint,6,opt,name=remote_closed_ms,json=remoteClosedMs,proto3" json:"remote_closed_ms,omitempty"`
+	HostClosedMs   int64                  `protobuf:"varint,7,opt,name=host_closed_ms,json=hostClosedMs,proto3" json:"host_closed_ms,omitempty"`
+	ClosedEpoch    int64                  `protobuf:"varint,8,opt,name=closed_epoch,json=closedEpoch,proto3" json:"closed_epoch,omitempty"`
+	Held           string                 `protobuf:"bytes,9,opt,name=held,proto3" json:"held,omitempty"`
+	Branch         string                 `protobuf:"bytes,10,opt,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Origin) GetHostId() string {
+	if x != nil {
+		return x.HostId
+	}
+	return ""
+}
+
+func (x *Origin) GetHostCreated() int64 {
+	if x != nil {
+		return x.HostCreated
+	}
+	return 0
+}
+
+func (x *Origin) GetSync() string {
+	if x != nil {
+		return x.Sync
+	}
+	return ""
+}
+
+func (x *Origin) GetRunner() string {
+	if x != nil {
+		return x.Runner
+	}
+	return ""
+}
+
+func (x *Origin) GetFormer() bool {
+	if x != nil {
+		return x.Former
+	}
+	return false
+}
+
+func (x *Origin) GetRemoteClosedMs() int64 {
+	if x != nil {
+		return x.RemoteClosedMs
+	}
+	return 0
+}
+
+func (x *Origin) GetHostClosedMs() int64 {
+	if x != nil {
+		return x.HostClosedMs
+	}
+	return 0
+}
+
+func (x *Origin) GetClosedEpoch() int64 {
+	if x != nil {
+		return x.ClosedEpoch
+	}
+	return 0
+}
+
+func (x *Origin) GetHeld() string {
+	if x != nil {
+		return x.Held
+	}
+	return ""
+}
+
+func (x *Origin) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
 // Readers lists principals: "user:NAME" or "team:NAME".
 type Readers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1524,7 +1650,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1662,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1675,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -1570,7 +1696,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1708,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1721,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -1616,11 +1742,12 @@ func (x *DeleteRepo) GetForget() bool {
 type FormerName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are what it had then.
-	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Source  string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Commit  string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Repo    uint32 `protobuf:"varint,4,opt,name=repo,proto3" json:"repo,omitempty"`
-	Deleted bool   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Name    string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Source  string  `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Origin  *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
+	Commit  string  `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Repo    uint32  `protobuf:"varint,4,opt,name=repo,proto3" json:"repo,omitempty"`
+	Deleted bool    `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// In an answer only: the repository's name now.
 	CurrentName   string `protobuf:"bytes,6,opt,name=current_name,json=currentName,proto3" json:"current_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1629,7 +1756,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1768,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1781,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FormerName) GetName() string {
@@ -1669,6 +1796,13 @@ func (x *FormerName) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *FormerName) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 func (x *FormerName) GetCommit() string {
@@ -1719,7 +1853,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1865,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1878,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetTeam) GetName() string {
@@ -1813,7 +1947,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1959,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1972,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -1891,7 +2025,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2037,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2050,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Roster) GetTeam() string {
@@ -1962,7 +2096,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2108,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2121,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -2030,7 +2164,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2176,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2189,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -2101,7 +2235,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2247,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2260,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -2196,7 +2330,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2342,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2355,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -2257,8 +2391,10 @@ type Accept struct {
 	// in none of the bundles. Zero if there is no such blob.
 	ReuseEpoch uint64 `protobuf:"varint,8,opt,name=reuse_epoch,json=reuseEpoch,proto3" json:"reuse_epoch,omitempty"`
 	// As in api.PushHeader.
-	Source   string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
-	TakeOver bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	Source   string  `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
+	Origin   *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
+	TakeOver bool    `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	Guess    bool    `protobuf:"varint,161,opt,name=guess,proto3" json:"guess,omitempty"`
 	// Its operations add every file, and shards first drop all that they have of the repository.
 	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// If set: the shards of all the repository's files, before and after this push, as a Roaring bitmap.
@@ -2273,7 +2409,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2421,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2434,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Accept) GetName() string {
@@ -2364,9 +2500,23 @@ func (x *Accept) GetSource() string {
 	return ""
 }
 
+func (x *Accept) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *Accept) GetTakeOver() bool {
 	if x != nil {
 		return x.TakeOver
+	}
+	return false
+}
+
+func (x *Accept) GetGuess() bool {
+	if x != nil {
+		return x.Guess
 	}
 	return false
 }
@@ -2419,7 +2569,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2581,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2594,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Commit) GetId() string {
@@ -2510,7 +2660,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2672,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2685,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Run) GetObject() string {
@@ -2615,7 +2765,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2777,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2790,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -2704,7 +2854,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2866,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2879,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -2769,7 +2919,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2931,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2944,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -2847,7 +2997,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3009,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3022,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2922,7 +3072,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3084,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3097,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -2981,7 +3131,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3143,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3156,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -3057,7 +3207,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3219,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3232,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -3116,7 +3266,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3278,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3291,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3168,7 +3318,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3330,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3343,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -3241,7 +3391,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3403,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3416,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -3317,7 +3467,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3479,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3492,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -3382,7 +3532,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3544,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3557,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -3457,7 +3607,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3619,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3632,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -3530,7 +3680,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3692,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3705,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Drain) GetMachine() string {
@@ -3587,7 +3737,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3749,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3762,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Node) GetName() string {
@@ -3660,7 +3810,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3822,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3835,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -3721,7 +3871,9 @@ type Repo struct {
 	Shards []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The last epoch at which shards lost members.
 	ShardsShrunk uint64 `protobuf:"varint,40,opt,name=shards_shrunk,json=shardsShrunk,proto3" json:"shards_shrunk,omitempty"`
-	Source       string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	// Read these two with state.OriginOf.
+	Source string  `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	Origin *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The version of its settings: see docs/formats/log.md.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that accepted its last push, or the one after the unchanged_since of a later repeat.
@@ -3734,7 +3886,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3898,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3911,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -3853,6 +4005,13 @@ func (x *Repo) GetSource() string {
 	return ""
 }
 
+func (x *Repo) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 func (x *Repo) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -3891,7 +4050,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4062,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4075,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -3967,7 +4126,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4138,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4151,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4031,7 +4190,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4202,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4215,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -4108,7 +4267,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4279,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4292,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -4215,7 +4374,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4386,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4399,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -4374,7 +4533,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4545,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4558,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -4690,7 +4849,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4861,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4874,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -4848,7 +5007,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +5019,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5032,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -4900,7 +5059,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5071,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5084,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -4954,7 +5113,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5125,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5138,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -5014,7 +5173,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5185,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5198,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -5094,7 +5253,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5265,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5278,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Blob) GetId() []byte {
@@ -5274,7 +5433,7 @@ const file_log_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xa6\x03\n" +
+	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xcd\x03\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -5284,7 +5443,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04fork\x18\x06 \x01(\bH\x02R\x04fork\x88\x01\x01\x12\x1f\n" +
 	"\barchived\x18\a \x01(\bH\x03R\barchived\x88\x01\x01\x12\x1e\n" +
 	"\bnew_name\x18\b \x01(\tH\x04R\anewName\x88\x01\x01\x12\x1b\n" +
-	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01\x12\x1c\n" +
+	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01\x12%\n" +
+	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x1c\n" +
 	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01\x12*\n" +
 	"\x11unlink_old_source\x18Z \x01(\bR\x0funlinkOldSourceB\t\n" +
 	"\a_publicB\b\n" +
@@ -5294,7 +5454,19 @@ const file_log_proto_rawDesc = "" +
 	"\t_new_nameB\t\n" +
 	"\a_sourceB\n" +
 	"\n" +
-	"\b_web_url\")\n" +
+	"\b_web_url\"\xa7\x02\n" +
+	"\x06Origin\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12!\n" +
+	"\fhost_created\x18\x02 \x01(\x03R\vhostCreated\x12\x12\n" +
+	"\x04sync\x18\x03 \x01(\tR\x04sync\x12\x16\n" +
+	"\x06runner\x18\x04 \x01(\tR\x06runner\x12\x16\n" +
+	"\x06former\x18\x05 \x01(\bR\x06former\x12(\n" +
+	"\x10remote_closed_ms\x18\x06 \x01(\x03R\x0eremoteClosedMs\x12$\n" +
+	"\x0ehost_closed_ms\x18\a \x01(\x03R\fhostClosedMs\x12!\n" +
+	"\fclosed_epoch\x18\b \x01(\x03R\vclosedEpoch\x12\x12\n" +
+	"\x04held\x18\t \x01(\tR\x04held\x12\x16\n" +
+	"\x06branch\x18\n" +
+	" \x01(\tR\x06branch\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
@@ -5302,11 +5474,12 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"DeleteRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\x06forget\x18\x82\x01 \x01(\bR\x06forget\"\xa1\x01\n" +
+	"\x06forget\x18\x82\x01 \x01(\bR\x06forget\"\xc8\x01\n" +
 	"\n" +
 	"FormerName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12%\n" +
+	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x12\n" +
 	"\x04repo\x18\x04 \x01(\rR\x04repo\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12!\n" +
@@ -5353,7 +5526,7 @@ const file_log_proto_rawDesc = "" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x9e\x03\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xdc\x03\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -5365,9 +5538,11 @@ const file_log_proto_rawDesc = "" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x1f\n" +
 	"\vreuse_epoch\x18\b \x01(\x04R\n" +
 	"reuseEpoch\x12\x16\n" +
-	"\x06source\x18\t \x01(\tR\x06source\x12\x1b\n" +
+	"\x06source\x18\t \x01(\tR\x06source\x12%\n" +
+	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x1b\n" +
 	"\ttake_over\x18\n" +
-	" \x01(\bR\btakeOver\x12\x1a\n" +
+	" \x01(\bR\btakeOver\x12\x15\n" +
+	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
 	"\x06repeat\x18d \x01(\bR\x06repeat\x12&\n" +
@@ -5474,7 +5649,7 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xb0\x03\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xd7\x03\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5489,7 +5664,8 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\v2\f.spur.CommitR\aindexed\x12\x16\n" +
 	"\x06shards\x18\v \x01(\fR\x06shards\x12#\n" +
 	"\rshards_shrunk\x18( \x01(\x04R\fshardsShrunk\x12\x16\n" +
-	"\x06source\x18\f \x01(\tR\x06source\x12\x18\n" +
+	"\x06source\x18\f \x01(\tR\x06source\x12%\n" +
+	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
 	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x82\x01\n" +
@@ -5635,7 +5811,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -5650,109 +5826,114 @@ var file_log_proto_goTypes = []any{
 	(*AwaitedPush)(nil),      // 10: spur.AwaitedPush
 	(*Refusal)(nil),          // 11: spur.Refusal
 	(*SetRepo)(nil),          // 12: spur.SetRepo
-	(*Readers)(nil),          // 13: spur.Readers
-	(*DeleteRepo)(nil),       // 14: spur.DeleteRepo
-	(*FormerName)(nil),       // 15: spur.FormerName
-	(*SetTeam)(nil),          // 16: spur.SetTeam
-	(*DraftTeam)(nil),        // 17: spur.DraftTeam
-	(*Roster)(nil),           // 18: spur.Roster
-	(*RosterDraft)(nil),      // 19: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 20: spur.ChangeTeam
-	(*AddToken)(nil),         // 21: spur.AddToken
-	(*RevokeTokens)(nil),     // 22: spur.RevokeTokens
-	(*Accept)(nil),           // 23: spur.Accept
-	(*Commit)(nil),           // 24: spur.Commit
-	(*Run)(nil),              // 25: spur.Run
-	(*BundleRef)(nil),        // 26: spur.BundleRef
-	(*MoveTree)(nil),         // 27: spur.MoveTree
-	(*Checkpoint)(nil),       // 28: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 29: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 30: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 31: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 32: spur.ReportLostEntry
-	(*ForgetGarbage)(nil),    // 33: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 34: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 35: spur.Renewal
-	(*LostPush)(nil),         // 36: spur.LostPush
-	(*MarkShardRepos)(nil),   // 37: spur.MarkShardRepos
-	(*Damage)(nil),           // 38: spur.Damage
-	(*Drain)(nil),            // 39: spur.Drain
-	(*Node)(nil),             // 40: spur.Node
-	(*Placement)(nil),        // 41: spur.Placement
-	(*Repo)(nil),             // 42: spur.Repo
-	(*Embargo)(nil),          // 43: spur.Embargo
-	(*ReaderList)(nil),       // 44: spur.ReaderList
-	(*Hold)(nil),             // 45: spur.Hold
-	(*Push)(nil),             // 46: spur.Push
-	(*PushRow)(nil),          // 47: spur.PushRow
-	(*Meta)(nil),             // 48: spur.Meta
-	(*Update)(nil),           // 49: spur.Update
-	(*AccessChange)(nil),     // 50: spur.AccessChange
-	(*ListOwner)(nil),        // 51: spur.ListOwner
-	(*Slice)(nil),            // 52: spur.Slice
-	(*Op)(nil),               // 53: spur.Op
-	(*Blob)(nil),             // 54: spur.Blob
-	(*ReportSync)(nil),       // 55: spur.ReportSync
-	(*RetireSync)(nil),       // 56: spur.RetireSync
+	(*Origin)(nil),           // 13: spur.Origin
+	(*Readers)(nil),          // 14: spur.Readers
+	(*DeleteRepo)(nil),       // 15: spur.DeleteRepo
+	(*FormerName)(nil),       // 16: spur.FormerName
+	(*SetTeam)(nil),          // 17: spur.SetTeam
+	(*DraftTeam)(nil),        // 18: spur.DraftTeam
+	(*Roster)(nil),           // 19: spur.Roster
+	(*RosterDraft)(nil),      // 20: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 21: spur.ChangeTeam
+	(*AddToken)(nil),         // 22: spur.AddToken
+	(*RevokeTokens)(nil),     // 23: spur.RevokeTokens
+	(*Accept)(nil),           // 24: spur.Accept
+	(*Commit)(nil),           // 25: spur.Commit
+	(*Run)(nil),              // 26: spur.Run
+	(*BundleRef)(nil),        // 27: spur.BundleRef
+	(*MoveTree)(nil),         // 28: spur.MoveTree
+	(*Checkpoint)(nil),       // 29: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 30: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 31: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 32: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 33: spur.ReportLostEntry
+	(*ForgetGarbage)(nil),    // 34: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 35: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 36: spur.Renewal
+	(*LostPush)(nil),         // 37: spur.LostPush
+	(*MarkShardRepos)(nil),   // 38: spur.MarkShardRepos
+	(*Damage)(nil),           // 39: spur.Damage
+	(*Drain)(nil),            // 40: spur.Drain
+	(*Node)(nil),             // 41: spur.Node
+	(*Placement)(nil),        // 42: spur.Placement
+	(*Repo)(nil),             // 43: spur.Repo
+	(*Embargo)(nil),          // 44: spur.Embargo
+	(*ReaderList)(nil),       // 45: spur.ReaderList
+	(*Hold)(nil),             // 46: spur.Hold
+	(*Push)(nil),             // 47: spur.Push
+	(*PushRow)(nil),          // 48: spur.PushRow
+	(*Meta)(nil),             // 49: spur.Meta
+	(*Update)(nil),           // 50: spur.Update
+	(*AccessChange)(nil),     // 51: spur.AccessChange
+	(*ListOwner)(nil),        // 52: spur.ListOwner
+	(*Slice)(nil),            // 53: spur.Slice
+	(*Op)(nil),               // 54: spur.Op
+	(*Blob)(nil),             // 55: spur.Blob
+	(*ReportSync)(nil),       // 56: spur.ReportSync
+	(*RetireSync)(nil),       // 57: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	7,  // 1: spur.Batch.commands:type_name -> spur.Command
-	40, // 2: spur.Batch.nodes:type_name -> spur.Node
-	41, // 3: spur.Batch.placements:type_name -> spur.Placement
+	41, // 2: spur.Batch.nodes:type_name -> spur.Node
+	42, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	36, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	37, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	4,  // 7: spur.Generation.superseded:type_name -> spur.WriterEnd
 	6,  // 8: spur.LogTail.cluster:type_name -> spur.Cluster
-	28, // 9: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	29, // 9: spur.LogTail.anchor:type_name -> spur.Checkpoint
 	12, // 10: spur.Command.set_repo:type_name -> spur.SetRepo
-	14, // 11: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	16, // 12: spur.Command.set_team:type_name -> spur.SetTeam
-	21, // 13: spur.Command.add_token:type_name -> spur.AddToken
-	22, // 14: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	23, // 15: spur.Command.accept:type_name -> spur.Accept
-	27, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
-	31, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	39, // 18: spur.Command.drain:type_name -> spur.Drain
-	20, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
-	17, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
-	34, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	37, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	33, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	32, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	55, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
-	56, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
+	15, // 11: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	17, // 12: spur.Command.set_team:type_name -> spur.SetTeam
+	22, // 13: spur.Command.add_token:type_name -> spur.AddToken
+	23, // 14: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	24, // 15: spur.Command.accept:type_name -> spur.Accept
+	28, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
+	32, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	40, // 18: spur.Command.drain:type_name -> spur.Drain
+	21, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
+	18, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
+	35, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	38, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	34, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	33, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	56, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
+	57, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
 	8,  // 27: spur.Command.precondition:type_name -> spur.Precondition
 	11, // 28: spur.Result.refusal:type_name -> spur.Refusal
 	10, // 29: spur.Result.awaited:type_name -> spur.AwaitedPush
-	13, // 30: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 31: spur.Roster.draft:type_name -> spur.RosterDraft
-	24, // 32: spur.Accept.commit:type_name -> spur.Commit
-	26, // 33: spur.Accept.bundles:type_name -> spur.BundleRef
-	25, // 34: spur.Commit.tree:type_name -> spur.Run
-	25, // 35: spur.MoveTree.tree:type_name -> spur.Run
-	29, // 36: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	28, // 37: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	28, // 38: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	24, // 39: spur.Repo.acknowledged:type_name -> spur.Commit
-	24, // 40: spur.Repo.indexed:type_name -> spur.Commit
-	26, // 41: spur.Push.bundles:type_name -> spur.BundleRef
-	46, // 42: spur.PushRow.push:type_name -> spur.Push
-	24, // 43: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 44: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 45: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 46: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	51, // 47: spur.Update.lists:type_name -> spur.ListOwner
-	50, // 48: spur.Update.access:type_name -> spur.AccessChange
-	46, // 49: spur.Update.accepted:type_name -> spur.Push
-	53, // 50: spur.Slice.ops:type_name -> spur.Op
-	54, // 51: spur.Slice.blobs:type_name -> spur.Blob
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	14, // 30: spur.SetRepo.readers:type_name -> spur.Readers
+	13, // 31: spur.SetRepo.origin:type_name -> spur.Origin
+	13, // 32: spur.FormerName.origin:type_name -> spur.Origin
+	20, // 33: spur.Roster.draft:type_name -> spur.RosterDraft
+	25, // 34: spur.Accept.commit:type_name -> spur.Commit
+	27, // 35: spur.Accept.bundles:type_name -> spur.BundleRef
+	13, // 36: spur.Accept.origin:type_name -> spur.Origin
+	26, // 37: spur.Commit.tree:type_name -> spur.Run
+	26, // 38: spur.MoveTree.tree:type_name -> spur.Run
+	30, // 39: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	29, // 40: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	29, // 41: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	25, // 42: spur.Repo.acknowledged:type_name -> spur.Commit
+	25, // 43: spur.Repo.indexed:type_name -> spur.Commit
+	13, // 44: spur.Repo.origin:type_name -> spur.Origin
+	27, // 45: spur.Push.bundles:type_name -> spur.BundleRef
+	47, // 46: spur.PushRow.push:type_name -> spur.Push
+	25, // 47: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 48: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 49: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 50: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	52, // 51: spur.Update.lists:type_name -> spur.ListOwner
+	51, // 52: spur.Update.access:type_name -> spur.AccessChange
+	47, // 53: spur.Update.accepted:type_name -> spur.Push
+	54, // 54: spur.Slice.ops:type_name -> spur.Op
+	55, // 55: spur.Slice.blobs:type_name -> spur.Blob
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5782,14 +5963,14 @@ func file_log_proto_init() {
 		(*Command_RetireSync)(nil),
 	}
 	file_log_proto_msgTypes[12].OneofWrappers = []any{}
-	file_log_proto_msgTypes[31].OneofWrappers = []any{}
+	file_log_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 const usualRounds = 20
@@ -267,7 +266,7 @@ func (c *campaign) check() (dead []string) {
 			require.Equal(c.t, "user:"+r.id, reader, "%s has another's readers", repo.Name)
 		}
 		// After the admin's deletion a hook may have made it again, and a sync deletes only what it has pushed.
-		if !slices.Contains(c.live, r) && r.everDeleted && gitpush.ParseOrigin(repo.Source).Sync == "" {
+		if !slices.Contains(c.live, r) && r.everDeleted && repo.Origin.Sync == "" {
 			require.NoError(c.t, c.admin.DeleteRepo(c.t.Context(), repo.Name))
 			continue
 		}

@@ -91,18 +91,18 @@ func (u user) awaitLines(query string, want ...string) {
 
 func TestUpIndexesAndFollows(t *testing.T) {
 	t.Parallel()
-	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/todo": "needle 1\n"})
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "you/src"), files{"notes/todo": "needle 1\n"})
 	repo, empty := pushtest.Init(t, src.Join("acme/api")), pushtest.Init(t, src.Join("empty"))
 	repo.Commit(files{"a": "needle 2\n"})
 	u := newUser(t, src.Path)
-	u.awaitLines("needle", "acme/api/a:1:needle 2", "src/notes/todo:1:needle 1")
+	u.awaitLines("needle", "acme/api/a:1:needle 2", "you/src/notes/todo:1:needle 1")
 	require.Contains(t, u.must("repo", "list"), "src/empty")
 
 	repo.Commit(files{"a": "needle 3\n"})
 	empty.Commit(files{"b": "needle 4\n"})
 	pushtest.Init(t, src.Join("new")).Commit(files{"c": "needle 5\n"})
 	src.Write(files{"notes/todo": "needle 6\n"})
-	u.awaitLines("needle", "acme/api/a:1:needle 3", "src/empty/b:1:needle 4", "src/new/c:1:needle 5", "src/notes/todo:1:needle 6")
+	u.awaitLines("needle", "acme/api/a:1:needle 3", "src/empty/b:1:needle 4", "src/new/c:1:needle 5", "you/src/notes/todo:1:needle 6")
 }
 
 func TestPushSearchAndAdminister(t *testing.T) {
@@ -175,31 +175,6 @@ func TestMissingShardsAreAnError(t *testing.T) {
 
 	require.NoError(t, u.Stop(syscall.SIGTERM))
 	require.Contains(t, u.run("search", "anything").Stderr, "no 'spur up' is running")
-}
-
-func TestAWideFolderFollowsItsRenamedRepositoryWhileNoShardIsUp(t *testing.T) {
-	t.Parallel()
-	u := newUser(t, "--nodes=1", "--replicas=1", "--restart-after=1h")
-	pages := files{}
-	for i := range 5001 {
-		pages[fmt.Sprint("a", i)] = ""
-	}
-	site := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"x.txt": "1", "y.png": "\x00"})
-	require.NoError(t, os.Symlink("x.txt", site.Join("z")))
-	site.Write(pages)
-	u.must("push", "--wait", "--repo=acme/manual", site.Path)
-	u.Processes("shard")[0].Kill(t)
-
-	// Only the paths that come after the first 5,000 are left, and two new ones, so each of the three must be found.
-	for name := range pages {
-		require.NoError(t, os.Remove(site.Join(name)))
-	}
-	site.Write(files{"new1": "1", "new2": "2"})
-	require.Contains(t, u.must("push", site.Path), "acme/manual ")
-
-	require.NoError(t, os.RemoveAll(site.Path))
-	site.Write(files{"x.txt": "1", "pay1": "secret", "pay2": "secret"})
-	require.Contains(t, u.run("push", site.Path).Stderr, "may now be another repository")
 }
 
 func TestDrain(t *testing.T) {

@@ -184,8 +184,8 @@ func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
 	time.Sleep(time.Until(created.Add(time.Second))) // Gitea keeps whole seconds.
 	g.create("payroll", "payrollword", true)
 	o.once()
-	require.Contains(t, o.settings("acme/payroll").Source, "(id 1,")
-	require.Contains(t, o.settings("acme/lost").Source, "(id 1,")
+	require.Equal(t, "1", o.settings("acme/payroll").Origin.HostID)
+	require.Equal(t, "1", o.settings("acme/lost").Origin.HostID)
 	o.finds(o.AdminToken, "lostword OR payrollword", "acme/payroll")
 	o.finds(ann, "payrollword")
 }

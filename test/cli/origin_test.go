@@ -36,7 +36,7 @@ func TestLinksFollowTheOrigin(t *testing.T) {
 	require.NoError(t, err)
 	var repo api.Repo
 	require.NoError(t, json.Unmarshal(text, &repo))
-	_, err = u.Admin.JSON(t.Context(), http.MethodPatch, "/api/v1/repos/o/r", api.RepoPatch{Source: new(repo.Source + " (id 7)")})
+	_, err = u.Admin.JSON(t.Context(), http.MethodPatch, "/api/v1/repos/o/r", api.RepoPatch{Origin: &api.Origin{Place: repo.Source, HostID: "7"}})
 	require.NoError(t, err)
 	clone.Commit(files{"b.go": "more\n"})
 	require.Contains(t, linkWith("https://mirror.example.com/new/r.git"), "github.example.com/new/r/blob/", "it is still the same source")

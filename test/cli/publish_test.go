@@ -40,7 +40,7 @@ func TestClosingAFolderReachesWhatItLeavesOut(t *testing.T) {
 	u.must("push", "--public", "--wait", inner.Path)
 	outer.Commit(files{".gitignore": "inner"})
 
-	require.Contains(t, u.run("push", src.Path).Stderr, "isn't updated")
+	require.Contains(t, u.run("push", src.Path).Stderr, "aren't updated")
 	require.Zero(t, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
 	require.Contains(t, u.run("push", "--public=false", src.Path).Stderr, "outer/inner is now private")
 	require.Equal(t, 1, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)

@@ -47,3 +47,26 @@ func CheckName(what, name string) error {
 	}
 	return nil
 }
+
+// originFieldBytes holds a SHA-256 commit id.
+const originFieldBytes = 64
+
+// CheckOrigin returns an *api.Error unless a write may give this origin, which may be nil, beside this source.
+func CheckOrigin(source string, origin *api.Origin) error {
+	if origin == nil {
+		return CheckSource(source)
+	}
+	if source != "" && source != origin.Place {
+		return api.Errorf(api.CodeInvalidRequest, "Give only one of them.", "the source is %.80q, but the origin's place is %.80q", source, origin.Place)
+	}
+	if origin.Place == "" && *origin != (api.Origin{}) {
+		return api.Errorf(api.CodeInvalidRequest, "Give its place, or an empty origin to remove it.", "the origin has no place")
+	}
+	for _, field := range []string{origin.HostID, origin.Sync, origin.Runner, origin.Held, origin.Branch} {
+		if len(field) > originFieldBytes || strings.Trim(field, "0123456789abcdef") != "" {
+			return api.Errorf(api.CodeInvalidRequest, "Put any other text in its place.",
+				"the origin holds %.80q, but its ids and hashes must be at most %d hexadecimal digits", field, originFieldBytes)
+		}
+	}
+	return CheckSource(origin.Place)
+}

@@ -36,7 +36,7 @@ func (s *Server) listFormerNames(c *call) error {
 	}
 	list := api.FormerNameList{Cursor: base64.RawURLEncoding.EncodeToString(page.Last)}
 	for _, row := range page.Names {
-		former := api.FormerName{Name: row.Name, Source: row.Source, Commit: row.Commit, Deleted: row.Deleted}
+		former := api.FormerName{Name: row.Name, Source: row.Source, Origin: state.OriginOf(row), Commit: row.Commit, Deleted: row.Deleted}
 		if c.pushOwners.Check(row.CurrentName) == nil {
 			former.CurrentName = row.CurrentName
 		}

@@ -78,7 +78,8 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl),
 	}
 	if caller.Admin {
-		repo.Readers, repo.Source, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), row.Source, formatVersion(row.Version)
+		repo.Readers, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), formatVersion(row.Version)
+		repo.Source, repo.Origin = row.Source, state.OriginOf(row)
 	}
 	return repo
 }
@@ -131,7 +132,7 @@ func (s *Server) putRepo(c *call) error {
 		return err
 	}
 	// Such a token may create the private repository that its push would, but not replace any settings.
-	defaults := api.RepoSettings{Source: all.Source}
+	defaults := api.RepoSettings{Source: all.Source, Origin: all.Origin}
 	if len(all.Readers) == 0 {
 		defaults.Readers = all.Readers
 	}
@@ -141,7 +142,7 @@ func (s *Server) putRepo(c *call) error {
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
-		WebURL: all.WebURL,
+		Origin: all.Origin, WebURL: all.WebURL,
 	})
 }
 
@@ -151,7 +152,7 @@ func (s *Server) patchRepo(c *call) error {
 		return err
 	}
 	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
-	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source}) {
+	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin}) {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
@@ -163,8 +164,11 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
 		UnlinkOldSource: c.pushOwners != nil, // Such a token can't mend the links itself.
 	}
-	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners.Check(set.Name), limits.CheckSource(set.GetSource())); err != nil {
+	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners.Check(set.Name), limits.CheckOrigin(set.GetSource(), patch.Origin)); err != nil {
 		return err
+	}
+	if patch.Origin != nil {
+		set.Source, set.Origin = &patch.Origin.Place, state.EncodeOrigin(*patch.Origin)
 	}
 	if patch.Name != nil {
 		if err := limits.CheckRepoName(*patch.Name); err != nil {

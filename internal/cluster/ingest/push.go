@@ -80,10 +80,10 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		paths:      newPathWeight(before.Cluster.Slicing()),
 	}
 	p.references.damaged = before.Damaged
-	if err := limits.CheckSource(header.Source); err != nil {
+	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
 	}
-	if refusal := state.CheckSource(before.Repo, header.Source, header.TakeOver); refusal != nil {
+	if refusal := state.CheckSource(before.Repo, p.newAccept()); refusal != nil {
 		return nil, refusal
 	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
@@ -94,6 +94,18 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		p.replaceAll()
 	}
 	return p, nil
+}
+
+// newAccept returns as much of the push's command as its header gives.
+func (p *push) newAccept() *wire.Accept {
+	accept := &wire.Accept{
+		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
+		Source: p.header.Source, TakeOver: p.header.TakeOver, Guess: p.header.Guess,
+	}
+	if origin := p.header.Origin; origin != nil {
+		accept.Source, accept.Origin = origin.Place, state.EncodeOrigin(*origin)
+	}
+	return accept
 }
 
 func (p *push) base() string {
@@ -124,9 +136,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 	} else if err != nil {
 		return nil, err
 	}
-	accept := &wire.Accept{
-		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Source: p.header.Source, TakeOver: p.header.TakeOver,
-	}
+	accept := p.newAccept()
 	if p.repeat {
 		if err := p.checkRepeat(commit.Digest); err != nil {
 			return nil, err

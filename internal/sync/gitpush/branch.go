@@ -33,7 +33,7 @@ func noteOfBranch(ref string) string {
 
 // checkBranch refuses a branch that HEAD doesn't name, in place of one that has gone.
 func (p *pusher) checkBranch(repo *api.Repo, branch git.Branch) error {
-	indexed := ParseOrigin(repo.Source).Branch
+	indexed := repo.Origin.Branch
 	if len(branch.ChosenFrom) == 0 || indexed == "" || IsBlank(repo) || p.source.TakeOver {
 		return nil
 	}

@@ -12,13 +12,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -38,20 +39,20 @@ var errVanished = fmt.Errorf("%w, and is gone", errChanged)
 // errIgnored means that a rule above the folder that the user named leaves all of it out.
 var errIgnored = errors.New("a .gitignore leaves it out")
 
+// folderPrefix begins the commit of a plain folder.
+const folderPrefix = "folder-"
+
+func isOfFolder(repo *api.Repo) bool { return strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) }
+
+// isSameCommit allows for the word that earlier releases added to a plain folder's commit, after a plus sign.
+func isSameCommit(onServer, local string) bool {
+	return onServer == local || (strings.HasPrefix(local, folderPrefix) && strings.HasPrefix(onServer, local+"+"))
+}
+
 // folder is a plain folder. Its commit is a hash of its paths and contents, so
 // that an unchanged folder needs no push, from whichever machine.
 type folder struct {
 	root string
-	// foundUnder is the folder that the user named, if this one was found under it.
-	foundUnder string
-	// apart are the paths of the git repositories under it that are sources of their own, and no part of it.
-	apart []string
-	// hiddenRepos are the paths in its hidden folders that the server has as git repositories. They are no part of it even without their .git.
-	hiddenRepos []string
-	// clones are where its listings, and those of earlier pushes, have met git repositories.
-	clones clones
-	// withWorkTrees says that the user has named its repository, and so wants the files of the git repositories under it too.
-	withWorkTrees bool
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
 	// changedDuringPush is set once a file has changed under a push. The next push takes
@@ -59,7 +60,6 @@ type folder struct {
 	changedDuringPush bool
 	// isLoose says that the last listing's commit doesn't stand for exact files, so its push may go without those that have vanished since.
 	isLoose bool
-	rules   ruleMemory
 }
 
 type entry struct {
@@ -84,7 +84,7 @@ func stampOf(path string) (stamp, error) {
 	return stamp{size: stat.Size, inode: stat.Ino, modified: time.Unix(stat.Mtim.Unix()), changed: time.Unix(stat.Ctim.Unix())}, nil
 }
 
-// head fails if a git repository has taken the folder's place since it was opened. Pushed as the folder's, its files would pass for proof that it is the same.
+// head fails if a git repository has taken the folder's place since it was opened. Its files would include what git doesn't track.
 func (f *folder) head(ctx context.Context) (string, error) {
 	commit, err := f.scan(ctx)
 	if isRepo(f.root) {
@@ -104,7 +104,6 @@ func (f *folder) scan(ctx context.Context) (string, error) {
 	}
 	f.isLoose = f.changedDuringPush || slices.ContainsFunc(entries, func(e entry) bool { return e.kind == regular && e.id == (blob.ID{}) })
 	f.entries, f.changedDuringPush = entries, false
-	f.clones.forgetGone(f.root)
 	sum := sha256.New()
 	for _, e := range entries {
 		fmt.Fprintf(sum, "%d %s %s\x00", e.kind, e.id, e.path)
@@ -112,62 +111,39 @@ func (f *folder) scan(ctx context.Context) (string, error) {
 	if f.isLoose {
 		fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
 	}
-	commit := fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil))
-	if len(f.apart) > 0 {
-		return withLayout(commit, beside), nil
-	}
-	return withLayout(commit, whole), nil
+	return fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil)), nil
 }
 
-// list returns the files that no .gitignore leaves out, be it in the folder or above it.
-// Rules that have lately gone can only leave out more, though a "!" among them would let a file in.
+// list returns the files that aren't ignored.
 func (f *folder) list(ctx context.Context) ([]entry, error) {
-	f.rules.forgetGoneFolders()
-	f.rules.wasUsed = false
-	entries, err := f.listWith(ctx, &f.rules)
-	if err != nil || !f.rules.wasUsed {
-		return entries, err
-	}
-	byPresentRules, err := f.listWith(ctx, &ruleMemory{})
+	root := resolve(f.root) // The work tree that holds it may lie at the far end of a link.
+	all, err := rulesFor(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	isLetIn := map[string]bool{}
-	for _, e := range byPresentRules {
-		isLetIn[e.path] = true
-	}
-	return slices.DeleteFunc(entries, func(e entry) bool { return !isLetIn[e.path] }), nil
-}
-
-func (f *folder) listWith(ctx context.Context, memory *ruleMemory) ([]entry, error) {
-	named := cmp.Or(f.foundUnder, f.root)
-	below, _ := filepath.Rel(named, f.root) // Both are absolute.
-	// The work tree that holds it may lie at the far end of a link.
-	if resolved, err := filepath.EvalSymlinks(named); err == nil && memory.topOf(resolved) != resolved {
-		named = resolved
-	}
-	root := filepath.Join(named, below)
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
-	var skipped []rule
 	for {
-		rules := &ignorer{top: memory.topOf(named), skipped: skipped, memory: memory}
-		entries, err := f.listBelow(ctx, rules, named, root)
-		if !errors.Is(err, errIgnored) || slices.Contains(skipped, rules.lastMatch) {
+		rules := all
+		entries, err := listBy(ctx, &rules, root)
+		if !errors.Is(err, errIgnored) || slices.Contains(all.skipped, rules.lastMatch) {
 			return entries, err
 		}
-		skipped = append(skipped, rules.lastMatch)
+		all.skipped = append(all.skipped, rules.lastMatch)
 	}
 }
 
-// isStillThere is for a folder that may be reached by a link, which the separator follows.
-func isStillThere(dir string) bool { return !isNoFolder(dir + string(filepath.Separator)) }
+// isStillThere is true for a folder that can't be looked at, since that proves nothing.
+func isStillThere(dir string) bool {
+	_, err := os.Stat(dir + string(filepath.Separator))
+	return !isAbsent(err)
+}
 
-// listBelow lists root, and closes rules. It fails with errIgnored if they leave out named.
-func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root string) (entries []entry, err error) {
+// listBy lists root, and closes rules. It fails with errIgnored if they leave out all of it.
+func listBy(ctx context.Context, rules *ignorer, root string) (entries []entry, err error) {
 	defer func() { err = errors.Join(err, rules.close()) }()
-	ignored, err := rules.enterParents(ctx, rules.top, named)
+	ignored, err := rules.enterParents(ctx, rules.top, root)
 	if err == nil && !ignored && len(rules.skipped) > 0 {
-		ignored, err = rules.ignoresAllIn(ctx, named)
+		ignored, err = rules.ignoresAllIn(ctx, root)
 	}
 	if err != nil {
 		return nil, err
@@ -175,11 +151,7 @@ func (f *folder) listBelow(ctx context.Context, rules *ignorer, named, root stri
 	if ignored {
 		return nil, errIgnored
 	}
-	ignored, err = rules.enterParents(ctx, named, root)
-	if ignored || err != nil {
-		return nil, err
-	}
-	entries, err = f.walk(ctx, rules, root)
+	entries, err = walk(ctx, rules, root)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +171,7 @@ func visitFolder(ctx context.Context, rules *ignorer, dir string) error {
 }
 
 // walk returns the files of the folders that aren't ignored.
-func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
+func walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
 	var entries []entry
 	began := time.Now()
 	// The trailing separator follows a root that is itself a link.
@@ -214,15 +186,18 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return nil
 		case err != nil:
 			return err
-		case d.Name() == ".git" && f.isApart(filepath.Dir(relative)):
-			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || f.isApart(relative) || git.IsBare(path)):
-			return fs.SkipDir
 		case relative == ".":
+			if isSpurData(root) {
+				return fs.SkipDir
+			}
 			return rules.enter(ctx, root)
+		case d.Name() == ".git":
+			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
+		case d.IsDir() && isApart(path):
+			return fs.SkipDir
 		case d.IsDir():
 			return visitFolder(ctx, rules, path)
-		case d.Name() == ".git" || (!d.Type().IsRegular() && d.Type() != fs.ModeSymlink):
+		case !d.Type().IsRegular() && (d.Type() != fs.ModeSymlink || isRepo(path)):
 			return nil
 		}
 		e := entry{file: file{path: filepath.ToSlash(relative)}, stamp: now, settled: began.Sub(now.changed) > timestampGrain}
@@ -237,16 +212,13 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 	return entries, err
 }
 
-// isApart reports a git repository under it, be it in a hidden folder, or one that has lost its .git. It remembers each, since the repository that told of it may be deleted.
-func (f *folder) isApart(relative string) bool {
-	if f.withWorkTrees || relative == "." {
-		return false
-	}
-	path := filepath.Join(f.root, relative)
-	if isRepo(path) || slices.Contains(f.apart, path) || slices.Contains(f.hiddenRepos, path) {
-		f.clones.add(relative)
-	}
-	return f.clones.has(relative)
+// isApart reports a folder that is no part of the plain folder above it.
+func isApart(dir string) bool { return isHidden(dir) || isRepo(dir) || isSpurData(dir) }
+
+// hasVisibleFiles is true for a folder that can't be listed, so that its push says why.
+func (f *folder) hasVisibleFiles(ctx context.Context) bool {
+	entries, err := f.list(ctx)
+	return err != nil || slices.ContainsFunc(entries, func(e entry) bool { return !isHidden(e.path) })
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin

@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,8 +43,9 @@ type FollowConfig struct {
 }
 
 // Follow indexes the paths, and then pushes new commits, changed folders and
-// new repositories under them until ctx ends. It deletes no repository. It
-// fails only if a path can't be opened at the start.
+// new repositories under them until ctx ends. It deletes no repository, and names
+// none, so it can't follow a plain folder that others can read. It fails only
+// if Discover does at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
 	f := follower{FollowConfig: config, now: time.Now}
 	if err := f.start(ctx); err != nil {
@@ -63,6 +65,7 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 	changed := f.changed(ctx)
 	pause = max(followEvery, idleShare*f.now().Sub(began))
 	f.push(ctx, changed)
+	f.reportStopped(ctx)
 	return pause
 }
 
@@ -71,9 +74,11 @@ type follower struct {
 	now func() time.Time
 	// known is by path.
 	known map[string]*followed
-	// askedAt is when the server was last asked what it has. survey has its answer, and what was pushed since.
+	// askedAt is when the server was last asked what it has, and nested was last cleared.
 	askedAt time.Time
-	survey  *survey
+	nested  nestedRepos
+	// reported are the names that the server has as stopped, in order.
+	reported []string
 }
 
 type followed struct {
@@ -81,8 +86,10 @@ type followed struct {
 	// pushed is the server's commit, as last known, and damaged says that it needs all its files again.
 	pushed  string
 	damaged bool
-	// without is the note of a plain folder's clones that the server was last given, or found to have.
-	without string
+	// isNeedless says that its last push ended with ErrNoRest.
+	isNeedless bool
+	// stoppedAt is when its pushes began to be refused as guesses, or zero if they aren't.
+	stoppedAt time.Time
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
@@ -91,25 +98,20 @@ type followed struct {
 }
 
 func (f *follower) start(ctx context.Context) error {
-	f.known, f.survey = map[string]*followed{}, newSurvey()
+	f.known, f.nested = map[string]*followed{}, nestedRepos{}
 	f.compare(ctx)
-	found, err := f.survey.askAndDiscover(ctx, f.Client, f.Paths)
-	if err != nil {
-		found, err = f.survey.discover(ctx, f.Paths) // If it is the server that is away, the push says so.
-	}
+	found, err := Discover(ctx, f.Paths)
 	if err != nil {
 		return err
 	}
-	f.survey.remember(found.Sources)
+	_ = found.findUnreached(ctx, f.Client) // If the server is away, the pushes say so.
 	f.first(ctx, found)
 	return nil
 }
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
-	for _, source := range sources {
-		source.isFollowed = !source.IsGit() && f.survey.followed[source.Origin.Place]
-	}
-	PushAll(ctx, f.Client, sources, Options{}, io.Discard, func(source *Source, result Result, err error) {
+	changed := Found{Sources: sources}
+	changed.PushAll(ctx, f.Client, Options{}, io.Discard, func(source *Source, result Result, err error) {
 		if f.record(ctx, source, result, err) && result.Changed {
 			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
 		}
@@ -121,8 +123,11 @@ func (f *follower) first(ctx context.Context, found Found) {
 	for _, source := range found.Sources {
 		f.known[source.Path] = &followed{source: source}
 	}
-	indexed := 0
-	PushAll(ctx, f.Client, found.Sources, Options{Wait: true}, f.Progress, func(source *Source, result Result, err error) {
+	indexed, wanted := 0, 0
+	found.PushAll(ctx, f.Client, Options{Wait: true}, f.Progress, func(source *Source, result Result, err error) {
+		if !errors.Is(err, ErrNoRest) {
+			wanted++
+		}
 		if f.record(ctx, source, result, err) {
 			indexed++
 		}
@@ -130,8 +135,9 @@ func (f *follower) first(ctx context.Context, found Found) {
 	if ctx.Err() != nil {
 		return
 	}
+	f.reportStopped(ctx)
 	fmt.Fprintf(f.Progress, "Indexed %d of %s in %.1f s; following new commits.\n%s", indexed,
-		english.Plural(len(found.Sources), "repository", "repositories"), time.Since(began).Seconds(), found.Notice(ctx))
+		english.Plural(wanted, "repository", "repositories"), time.Since(began).Seconds(), found.Notice(ctx))
 	if f.Indexed != nil {
 		f.Indexed()
 	}
@@ -140,26 +146,30 @@ func (f *follower) first(ctx context.Context, found Found) {
 // record notes the outcome of a push, and reports whether it succeeded.
 func (f *follower) record(ctx context.Context, source *Source, result Result, err error) bool {
 	state := f.known[source.Path]
-	if err == nil {
-		source.takeNote(result.Origin)
-		*state = followed{source: source, pushed: result.Commit, without: source.noteOfClones()}
-		f.survey.note(source.Origin.Place, &api.Repo{AcknowledgedCommit: result.Commit})
-		f.survey.replaceClones(source.Origin.Place, result.Origin.Without)
-		f.survey.followed[source.Origin.Place] = !source.IsGit()
-		return true
+	if err == nil || errors.Is(err, ErrNoRest) {
+		*state = followed{source: source, pushed: result.Commit, isNeedless: err != nil}
+		return err == nil
 	}
+	isRefusedGuess := api.HasCode(err, api.CodeHasReaders)
 	if err.Error() != state.failure && ctx.Err() == nil {
 		log := f.Log.With("path", source.Path, "error", err)
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOtherSource {
-			hint := refusal.Hint + " To give a name, run 'spur push --repo NAME PATH'."
-			if source.isFormerRepo {
-				hint += " If it is still refused a minute later, restart 'spur up'."
-			}
-			log = log.With("hint", hint)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && (isRefusedGuess || refusal.Code == api.CodeOtherSource) {
+			log = log.With("hint", refusal.Hint+" To give a name, run 'spur push --repo NAME PATH'.")
 		}
-		log.Warn("can't index this yet, and will try again")
+		if isRefusedGuess {
+			log.Warn("stopped following this while others can read it; their answers say that it is stale")
+		} else {
+			log.Warn("can't index this yet, and will try again")
+		}
 	}
 	state.failure, state.retry = err.Error(), time.Now().Add(retryEvery)
+	switch {
+	case isRefusedGuess:
+		state.stoppedAt = cmp.Or(state.stoppedAt, time.Now())
+		state.retry = time.Time{} // Asking again uploads nothing.
+	case api.HasCode(err, api.CodeOtherSource):
+		state.stoppedAt = time.Time{} // Another source may be keeping it fresh.
+	}
 	return false
 }
 
@@ -169,40 +179,39 @@ func (f *follower) compare(ctx context.Context) {
 		return
 	}
 	f.askedAt = f.now()
-	byName, fresh := map[string]api.Repo{}, newSurvey()
-	err := fresh.readList(ctx, f.Client, func(repo api.Repo) { byName[strings.ToLower(repo.Name)] = repo })
-	if err != nil {
-		return // It is asked again later.
+	clear(f.nested)
+	byName := map[string]api.Repo{}
+	var reported []string
+	for repo, err := range f.Client.Repos(ctx) {
+		if err != nil {
+			return // It is asked again later.
+		}
+		byName[strings.ToLower(repo.Name)] = repo
+		if repo.Sync == followerSync {
+			reported = append(reported, repo.Name)
+		}
 	}
-	fresh.split, fresh.followed, fresh.sightings = f.survey.split, f.survey.followed, f.survey.sightings
-	f.survey = fresh
+	slices.Sort(reported)
+	f.reported = reported
 	for _, state := range f.known {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
 		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
-			recorded := ParseOrigin(repo.Source)
-			state.pushed, state.damaged, state.without = repo.AcknowledgedCommit, repo.Damaged, recorded.Without
-			state.source.takeNote(recorded)
+			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
 		}
 	}
 }
 
 // changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
-	found, _ := f.survey.discover(ctx, readable(f.Paths)) // A path that can't be read now may be back for the next pass.
-	f.survey.remember(found.Sources)
-	reached := found.places()
-	f.survey.stopFollowingAllBut(reached)
-	f.warnOfLeftOut(reached)
+	found, _ := discover(ctx, readable(f.Paths), f.nested) // A path that can't be read now may be back for the next pass.
+	f.warnOfLeftOut(found.places())
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
-		if state == nil || !state.source.isReadAs(source) {
-			if state != nil {
-				source.keepMemoryOf(state.source)
-			}
+		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
-		} else if state.due(ctx) || f.hasReturned(state) {
+		} else if state.due(ctx) {
 			changed = append(changed, state.source)
 		}
 	}
@@ -217,41 +226,22 @@ func (f *follower) warnOfLeftOut(reached map[string]bool) {
 			f.Log.Warn("this is now left out, so its repository isn't updated; to follow it, give its path", "path", path, "repo", state.source.Name)
 		}
 		state.isLeftOut = isLeftOut
-	}
-}
-
-// hasReturned reports a plain folder that a look has missed since its push. It counts as followed only after another.
-func (f *follower) hasReturned(state *followed) bool {
-	return state.failure == "" && !state.source.IsGit() && !f.survey.followed[state.source.Origin.Place]
-}
-
-// isReadAs reports whether two sources at one path would give the same files.
-func (s *Source) isReadAs(other *Source) bool {
-	if s.Origin != other.Origin || s.IsGit() != other.IsGit() || s.isDivided != other.isDivided || s.isFormerRepo != other.isFormerRepo {
-		return false
-	}
-	if s.IsGit() {
-		return true
-	}
-	a, b := s.tree.(*folder), other.tree.(*folder)
-	return s.earlierDivision == other.earlierDivision && slices.Equal(a.apart, b.apart) && slices.Equal(a.hiddenRepos, b.hiddenRepos)
-}
-
-// keepMemoryOf hands on what another reading of the same plain folder has seen, which the server may not have yet.
-func (s *Source) keepMemoryOf(earlier *Source) {
-	now, isPlain := s.tree.(*folder)
-	before, wasPlain := earlier.tree.(*folder)
-	if isPlain && wasPlain && s.Origin == earlier.Origin {
-		now.clones, now.rules = before.clones, before.rules
+		if !reached[state.source.Origin.Place] {
+			state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
+		}
 	}
 }
 
 func (s *followed) due(ctx context.Context) bool {
-	if s.failure != "" {
-		return time.Now().After(s.retry)
+	if time.Now().Before(s.retry) {
+		return false
+	}
+	if s.isNeedless {
+		return s.source.tree.(*folder).hasVisibleFiles(ctx)
 	}
 	commit, err := s.source.tree.head(ctx)
-	return err != nil || s.damaged || s.source.noteOfClones() != s.without || (commit != s.pushed && (commit != "" || s.pushed != noCommit))
+	isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
+	return err != nil || s.failure != "" || s.damaged || !isPushed
 }
 
 // readable keeps one path that can't be listed from hiding the others.

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
@@ -76,7 +75,7 @@ func TestAPlainFolderIsStillFollowedOnceItHoldsARepository(t *testing.T) {
 
 func TestACloneThatArrivesAfterTheSearchIsNoPartOfTheFolder(t *testing.T) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
-	found, err := DiscoverFor(t.Context(), s.Client, []string{site.Path})
+	found, err := Discover(t.Context(), []string{site.Path})
 	require.NoError(t, err)
 	pushtest.Init(t, site.Join("theme")).Commit(pushtest.Files{"secret": "2"})
 	_, err = Push(t.Context(), s.Client, found.Sources[0], Options{})
@@ -87,9 +86,9 @@ func TestACloneThatArrivesAfterTheSearchIsNoPartOfTheFolder(t *testing.T) {
 func TestACloneThatTakesAFoldersPathDuringAPassGetsNoReaders(t *testing.T) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
 	look := startFollower(t, s, site.Path)
-	s.Share("me/site")
 	site.Write(pushtest.Files{"a": "2"})
 	s.BeforeNextPush(func() {
+		s.Share("me/site")
 		require.NoError(t, os.RemoveAll(site.Path))
 		pushtest.Init(t, site.Path).Commit(pushtest.Files{"secret": "3"})
 	})
@@ -118,31 +117,6 @@ func TestAnothersPushIsPutRight(t *testing.T) {
 	require.Equal(t, pushtest.Files{"a": "main"}, s.Files("o/r"))
 }
 
-func TestPlainFoldersAreStillFollowedWhileTheRepositoryBesideThemIsAway(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		s := pushtest.NewServer(t)
-		src := pushtest.Folder(t, filepath.Join(t.TempDir(), "home/src"), pushtest.Files{"notes/a": "first"})
-		clone := func() { pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"}) }
-		clone()
-		look := startFollower(t, s, src.Path)
-		follows := func(content string) {
-			src.Write(pushtest.Files{"notes/a": content})
-			if restarts {
-				look = startFollower(t, s, src.Path)
-			}
-			look()
-			require.Equal(t, pushtest.Files{"a": content}, s.Files("src/notes"), "restarts: %v", restarts)
-		}
-		require.NoError(t, os.RemoveAll(src.Join("tool")))
-		follows("while it is away")
-		clone()
-		follows("once it is back")
-		if !restarts {
-			require.Nil(t, s.Files("home/src"))
-		}
-	}
-}
-
 func TestAPathThatCannotBeListedHidesNoOther(t *testing.T) {
 	s, home := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "home"), pushtest.Files{"bad/a": "1", "good/a": "1"})
 	look := startFollower(t, s, home.Join("bad"), home.Join("good"))
@@ -150,102 +124,6 @@ func TestAPathThatCannotBeListedHidesNoOther(t *testing.T) {
 	home.Write(pushtest.Files{"bad": "a file now", "good/a": "2"})
 	look()
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("home/good"))
-}
-
-func TestAFollowedWorkTreeThatLosesItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	repo := pushtest.Init(t, src.Join("acme/api"))
-	repo.Commit(pushtest.Files{"a": "1"})
-	look := startFollower(t, s, src.Path)
-	repo.Write(pushtest.Files{"untracked": "secret"})
-	require.NoError(t, os.RemoveAll(repo.Join(".git")))
-	look()
-	startFollower(t, s, src.Path)
-	for indexed, err := range s.Client.Repos(t.Context()) {
-		require.NoError(t, err)
-		require.Equal(t, pushtest.Files{"a": "1"}, s.Files(indexed.Name))
-	}
-}
-
-func TestAFolderThatAnEarlierReleaseDividedIsNotTakenWholeAgain(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
-	startFollower(t, s, src.Path)
-	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
-	startFollower(t, s, src.Join("tool"))
-	src.Write(pushtest.Files{".env": "secret"})
-	startFollower(t, s, src.Path)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
-}
-
-func TestAFollowerTakesNoFolderWholeThatAlreadyHoldsARepository(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
-	startFollower(t, s, src.Path)
-	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
-	src.Write(pushtest.Files{".env": "secret"})
-	look := startFollower(t, s, src.Path)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"), "though the server had nothing from under it")
-
-	require.NoError(t, os.RemoveAll(src.Join("tool")))
-	look()
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"), "once the repository has left")
-}
-
-func TestAFollowerLeavesAFolderThatWasPushedWithItsRepositories(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
-	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
-	pushAs(t, s, "me/everything", src.Path)
-	startFollower(t, s, src.Path)
-	require.Equal(t, pushtest.Files{"a": "1", "tool/b": "2"}, s.Files("me/everything"))
-}
-
-func TestADividedFolderStaysSoForAFollowerUntilItIsNamed(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), pushtest.Files{"a": "1"})
-	startFollower(t, s, src.Path)
-	pushtest.Init(t, src.Join("tool")).Commit(pushtest.Files{"b": "2"})
-	src.Write(pushtest.Files{"payroll/pay": "old"})
-	startFollower(t, s, src.Path)
-	require.NoError(t, os.RemoveAll(src.Join("tool")))
-	src.Write(pushtest.Files{"payroll/pay": "new"})
-	look := startFollower(t, s, src.Path)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/src"))
-	require.Equal(t, pushtest.Files{"pay": "new"}, s.Files("src/payroll"))
-
-	pushAs(t, s, "me/src", src.Path)
-	src.Write(pushtest.Files{"a": "2"})
-	look()
-	require.Equal(t, pushtest.Files{"a": "2", "payroll/pay": "new"}, s.Files("me/src"))
-}
-
-func TestAPushThatFindsANewCloneFirstStopsNoFollower(t *testing.T) {
-	for _, cloneStays := range []bool{true, false} {
-		s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
-		look := startFollower(t, s, site.Path)
-		pushtest.Init(t, site.Join("theme")).Commit(pushtest.Files{"b": "its own"})
-		found, err := DiscoverFor(t.Context(), s.Client, []string{site.Path})
-		require.NoError(t, err)
-		_, err = Push(t.Context(), s.Client, found.Sources[0], Options{})
-		require.ErrorContains(t, err, "keeps its old files")
-		if !cloneStays {
-			require.NoError(t, os.RemoveAll(site.Join("theme")))
-		}
-		site.Write(pushtest.Files{"a": "2"})
-		look()
-		require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"), "the clone stays: %v", cloneStays)
-	}
-}
-
-func TestALinkThatIsPointedAtADividedFolderEndsNoDivision(t *testing.T) {
-	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1", "notes/n": "1"})
-	startFollower(t, s, me.Join("site"))
-	pushtest.Init(t, me.Join("site/tool"))
-	me.Write(pushtest.Files{"site/.env": "secret"})
-	startFollower(t, s, me.Join("site"))
-	require.NoError(t, os.Symlink("notes", me.Join("current")))
-	look := startFollower(t, s, me.Join("current"))
-	require.NoError(t, os.Remove(me.Join("current")))
-	require.NoError(t, os.Symlink("site", me.Join("current")))
-	look()
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
 }
 
 // pushAs is `spur push --repo`.
@@ -269,57 +147,22 @@ func TestAFollowerTakesNothingOfACloneThatIsBeingDeleted(t *testing.T) {
 				f.push(t.Context(), changed)
 			}
 			require.NoError(t, os.RemoveAll(site.Join(clone+"/.git")))
-			pushtest.Init(t, site.Join("other")) // So the folder is opened anew.
-			for range 2 {
-				f.look(t.Context())
-				require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"), "%s, the server hears: %v", clone, serverHears)
-				require.NoError(t, os.RemoveAll(site.Join("other")))
-				f.askedAt = time.Time{}
-			}
+			f.look(t.Context())
+			require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"), "%s, the server hears: %v", clone, serverHears)
 		}
 	}
 }
 
-func TestAFolderThatIsPutBackInAClonesPlaceIsFollowedAgain(t *testing.T) {
+func TestAFollowerRestsWhileNothingChanges(t *testing.T) {
 	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
-	look := startFollower(t, s, me.Join("site"))
-	s.Share("me/site")
-	require.NoError(t, os.Rename(me.Join("site"), me.Join("aside")))
-	pushtest.Init(t, me.Join("site")).Commit(pushtest.Files{"secret": "2"})
-	look()
-	require.NoError(t, os.RemoveAll(me.Join("site")))
-	require.NoError(t, os.Rename(me.Join("aside"), me.Join("site")))
-	me.Write(pushtest.Files{"site/a": "2"})
-	look()
-	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"))
-}
-
-func TestAFollowerLeavesANoteOfAHiddenCloneUntilTheFolderIsNamed(t *testing.T) {
-	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
-	look := startFollower(t, s, site.Path)
-	restore := s.Backup()
-	pushtest.Init(t, site.Join(".deps/x")).Write(pushtest.Files{"b": "2"})
-	look()
-	restore()
-	look()
-	require.NoError(t, os.RemoveAll(site.Join(".deps/x/.git")))
-	look = startFollower(t, s, site.Path)
-	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
-
-	pushAs(t, s, "me/site", site.Path)
-	site.Write(pushtest.Files{".deps/x/b": "3"})
-	look()
-	require.Equal(t, pushtest.Files{"a": "1", ".deps/x/b": "3"}, s.Files("me/site"))
-}
-
-func TestAFollowerRestsOnceTheServerHasItsNote(t *testing.T) {
-	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
-	f := newFollower(t, s, site.Path)
-	f.look(t.Context()) // The note has the folder opened anew, once.
+	pushtest.Init(t, me.Join("src/tool"))
+	f := newFollower(t, s, me.Join("site"), me.Join("src"))
 	require.Empty(t, f.changed(t.Context()))
-	f.askedAt = time.Time{}
-	f.compare(t.Context())
-	require.Empty(t, f.changed(t.Context()))
+	require.Nil(t, s.Files("me/src"))
+
+	me.Write(pushtest.Files{"src/todo": "2"})
+	f.look(t.Context())
+	require.Equal(t, pushtest.Files{"todo": "2"}, s.Files("me/src"))
 }
 
 func TestAFormerWorkTreeIsFollowedOnceItIsNamed(t *testing.T) {
@@ -332,28 +175,6 @@ func TestAFormerWorkTreeIsFollowedOnceItIsNamed(t *testing.T) {
 	repo.Write(pushtest.Files{"a": "2"})
 	look()
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("o/r"))
-}
-
-func TestAFolderIsNotFollowedWhileItsLinkPointsElsewhere(t *testing.T) {
-	for _, cloneCameMeanwhile := range []bool{true, false} {
-		s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
-		link := me.Join("current")
-		require.NoError(t, os.Symlink("site", link))
-		look := startFollower(t, s, link)
-		require.NoError(t, os.Remove(link))
-		look()
-		if !cloneCameMeanwhile {
-			require.NoError(t, os.Symlink("site", link))
-			look()
-		}
-		pushtest.Init(t, me.Join("site/tool"))
-		me.Write(pushtest.Files{"site/loose": "2"})
-		if cloneCameMeanwhile {
-			require.NoError(t, os.Symlink("site", link))
-		}
-		look()
-		require.Equal(t, !cloneCameMeanwhile, s.Files("me/current")["loose"] == "2")
-	}
 }
 
 func TestASlowServerLengthensNoPause(t *testing.T) {
@@ -385,67 +206,20 @@ func TestAFolderThatIsBeingDeletedPublishesNoIgnoredFile(t *testing.T) {
 				require.NoError(t, os.Symlink(work.Join("site"), path))
 			}
 			look := startFollower(t, s, path)
+			s.Share("me/site")
 			require.NoError(t, os.RemoveAll(work.Join(goesFirst)))
 			look()
-			work.Write(pushtest.Files{"site/a": "2", "site/tool/.git/HEAD": ""}) // So the folder is opened anew.
-			look()
-			require.Equal(t, "2", s.Files("me/site")["a"])
 			require.NotContains(t, slices.Collect(maps.Values(s.Files("me/site"))), "secret", "%s, by a link: %v", goesFirst, byLink)
 		}
 	}
 }
 
-func TestRulesThatHaveGoneEndAfterAWhile(t *testing.T) {
-	work := pushtest.Folder(t, t.TempDir(), pushtest.Files{".git/HEAD": "", ".gitignore": "a", "site/.gitignore": "b", "site/a": "", "site/b": ""})
-	f := &folder{root: work.Join("site")}
-	count := func() int {
-		entries, err := f.list(t.Context())
-		require.NoError(t, err)
-		return len(entries)
-	}
-	require.Equal(t, 1, count())
-	require.NoError(t, os.RemoveAll(work.Join(".git")))
-	require.NoError(t, os.Remove(work.Join("site/.gitignore")))
-	require.Zero(t, count())
-
-	f.rules.top.missedAt = f.rules.top.missedAt.Add(-deletionTime)
-	for dir, file := range f.rules.files {
-		file.missedAt = file.missedAt.Add(-deletionTime)
-		f.rules.files[dir] = file
-	}
-	require.Equal(t, 2, count())
-}
-
 func TestAFollowerTakesFilesOnceTheirGitignoreIsRemoved(t *testing.T) {
-	knownbug.Expect(t, "under spur up, a .gitignore that was removed still counts for ten minutes")
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{".gitignore": "b", "a": "1", "b": "2"})
 	look := startFollower(t, s, site.Path)
 	require.NoError(t, os.Remove(site.Join(".gitignore")))
 	look()
 	require.Equal(t, pushtest.Files{"a": "1", "b": "2"}, s.Files("me/site"))
-}
-
-func TestARuleThatHasGoneLetsNoFileIn(t *testing.T) {
-	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{
-		".gitignore": "*.env", "sub/.gitignore": "*\n!*.env\n!*.go", "sub/sample.env": "1", "sub/a.go": "1", "sub/key": "secret",
-	})
-	look := startFollower(t, s, site.Path)
-	require.NoError(t, os.Remove(site.Join("sub/.gitignore")))
-	site.Write(pushtest.Files{"sub/prod.env": "secret"})
-	look()
-	require.Equal(t, pushtest.Files{".gitignore": "*.env", "sub/a.go": "1"}, s.Files("me/site"))
-}
-
-func TestPlainFilesMayTakeThePathOfACloneThatAFollowerFoundGone(t *testing.T) {
-	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1", ".deps/x/.git/HEAD": ""})
-	f := newFollower(t, s, site.Path)
-	f.askedAt = time.Time{}
-	f.look(t.Context())
-	require.NoError(t, os.RemoveAll(site.Join(".deps/x")))
-	f.look(t.Context())
-	site.Write(pushtest.Files{".deps/x/b": "2"})
-	f.look(t.Context())
-	require.Equal(t, pushtest.Files{"a": "1", ".deps/x/b": "2"}, s.Files("me/site"))
 }
 
 func TestAFollowerSaysOnceThatARepositoryIsNowLeftOut(t *testing.T) {

@@ -18,7 +18,7 @@ type Witness func(ctx context.Context, c *client.Client, repo *api.Repo) bool
 type Identity struct {
 	// Name is the repository to push to.
 	Name   string
-	Origin Origin
+	Origin api.Origin
 
 	// Aliases are other names under which it may have been pushed. Locate tries them.
 	Aliases []string
@@ -81,7 +81,7 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 			return true, nil
 		case repo.Source == "" && slices.Contains(id.ShortNames, name):
 			sourceless = append(sourceless, repo)
-		case isOfFolder(repo) && areAlike(ParseOrigin(repo.Source).Place, id.Origin.Place):
+		case isOfFolder(repo) && areAlike(repo.Origin.Place, id.Origin.Place):
 			id.hasNamesake = true
 		}
 	}
@@ -97,7 +97,7 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 
 // isSourceOf reports a repository that came from this place, or from one like it.
 func (id *Identity) isSourceOf(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	return ParseOrigin(repo.Source).Place == id.Origin.Place || id.cameFromAlikePlace(ctx, c, repo)
+	return repo.Origin.Place == id.Origin.Place || id.cameFromAlikePlace(ctx, c, repo)
 }
 
 // aloneHolds is false for a repository and its fork, since either may be the one that its readers may see.
@@ -119,20 +119,20 @@ func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.
 
 // cameFromAlikePlace allows for a machine that has a new name, and for another way to reach a remote.
 func (id *Identity) cameFromAlikePlace(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	recorded := ParseOrigin(repo.Source)
+	recorded := repo.Origin
 	return !recorded.Former && areAlike(recorded.Place, id.Origin.Place) && (isUnused(repo) || id.Holds(ctx, c, repo))
 }
 
 // isUnused reports a repository that has no files, and no note of any that it had.
 func isUnused(repo *api.Repo) bool {
-	return IsBlank(repo) && ParseOrigin(repo.Source).Held == ""
+	return IsBlank(repo) && repo.Origin.Held == ""
 }
 
 // LastCommit is the git commit that a repository has, or had before it was emptied. It is "" if there is none.
 func LastCommit(repo *api.Repo) string {
 	switch {
 	case IsBlank(repo):
-		return ParseOrigin(repo.Source).Held
+		return repo.Origin.Held
 	case git.IsID(repo.AcknowledgedCommit):
 		return repo.AcknowledgedCommit
 	}
@@ -141,7 +141,7 @@ func LastCommit(repo *api.Repo) string {
 
 // HasLostItsCommit reports a repository that an earlier release of `spur sync` emptied, with no note of what it held.
 func HasLostItsCommit(repo *api.Repo) bool {
-	origin := ParseOrigin(repo.Source)
+	origin := repo.Origin
 	return repo.AcknowledgedCommit == noCommit && origin.Held == "" && origin.Sync != "" && origin.Runner == ""
 }
 
@@ -153,7 +153,7 @@ func IsBlank(repo *api.Repo) bool {
 // Check returns an error unless this source may change the repository.
 func (id *Identity) Check(ctx context.Context, c *client.Client, repo *api.Repo) error {
 	const hint = "To keep both, give this one another name with --repo. To replace that one and take over its readers, give its name with --repo."
-	recorded := ParseOrigin(repo.Source)
+	recorded := repo.Origin
 	switch {
 	case id.TakeOver:
 		return nil
@@ -203,13 +203,13 @@ func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool
 // originAfter returns the origin that the repository should have after this source's push. A sync
 // may later delete only what it has pushed itself, not a repository that it found already at the
 // right commit.
-func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
-	recorded := ParseOrigin(repo.Source)
-	after := Origin{Place: id.Origin.Place, HostID: id.Origin.HostID, Created: id.Origin.Created}
+func (id *Identity) originAfter(repo *api.Repo, pushing bool) api.Origin {
+	recorded := repo.Origin
+	after := api.Origin{Place: id.Origin.Place, HostID: id.Origin.HostID, Created: id.Origin.Created}
 	if after.HostID == "" && recorded.Place == after.Place && !id.TakeOver {
 		after.HostID, after.Created = recorded.HostID, recorded.Created
 	}
-	if recorded.MayBe(after) && !recorded.Former {
+	if MayBe(recorded, after) && !recorded.Former {
 		after.Notes = recorded.Notes
 	}
 	lacksRunner := recorded.Sync == id.Origin.Sync && recorded.Runner == ""
@@ -219,7 +219,7 @@ func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
 	case id.Origin.Sync != "" && (pushing || id.Adopt || lacksRunner):
 		after.Sync, after.Runner = id.Origin.Sync, id.Origin.Runner
 	case refills:
-	case recorded.Place == after.Place, recorded.Place == id.Replaces, recorded.MayBe(after):
+	case recorded.Place == after.Place, recorded.Place == id.Replaces, MayBe(recorded, after):
 		after.Sync, after.Runner = recorded.Sync, recorded.Runner
 	}
 	return after

@@ -1,6 +1,7 @@
 package gitpush_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -15,11 +16,14 @@ import (
 // pushUnnamed pushes as `spur push PATH...` does, and returns the names, or "refused".
 func pushUnnamed(t *testing.T, s *pushtest.Server, paths ...string) (names []string) {
 	t.Helper()
-	found, err := gitpush.DiscoverFor(t.Context(), s.Client, paths)
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, paths, gitpush.Options{})
 	require.NoError(t, err)
 	for _, source := range found.Sources {
 		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
-		if api.HasCode(err, api.CodeOtherSource) {
+		if errors.Is(err, gitpush.ErrNoRest) {
+			continue
+		}
+		if api.HasCode(err, api.CodeOtherSource) || api.HasCode(err, api.CodeHasReaders) {
 			names = append(names, "refused")
 			continue
 		}
@@ -71,13 +75,25 @@ func TestNeitherARepositoryNorItsForkAdoptsTheirShortName(t *testing.T) {
 	require.Equal(t, []string{"a/ops/deploy", "x/ops/deploy"}, pushUnnamed(t, s, root.Path))
 }
 
-func TestAPlainFolderAdoptsARepositoryThatHasItsPaths(t *testing.T) {
-	s, root := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"p/my/notes/todo": "1", "q/my/notes/diary": "2"})
-	push(t, s, "my/notes", root.Join("p/my/notes"))
-	setSource(t, s, "my/notes", "")
-	require.Equal(t, []string{"refused"}, pushUnnamed(t, s, root.Join("q/my/notes")))
-	root.Write(files{"p/my/notes/todo": "3"})
-	require.Equal(t, []string{"my/notes"}, pushUnnamed(t, s, root.Join("p/my/notes")))
+func TestAPlainFolderKeepsAPrivateRepositoryWithoutItsSource(t *testing.T) {
+	for _, hasNewMachineName := range []bool{false, true} {
+		s, dir := pushedFolder(t)
+		earlier := ""
+		if hasNewMachineName {
+			earlier = "file://before" + gitpush.FolderOf(gitpush.LocalPlace(dir.Path))
+		}
+		setSource(t, s, "o/r", earlier)
+		dir.Write(files{"a": "2"})
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path))
+		require.Equal(t, gitpush.LocalPlace(dir.Path), s.Repo("o/r").Source)
+
+		setSource(t, s, "o/r", earlier)
+		s.Share("o/r")
+		s.PushOnly = true
+		dir.Write(files{"a": "3"})
+		require.Equal(t, refused, pushUnnamed(t, s, dir.Path))
+		require.Equal(t, earlier, s.Repo("o/r").Source)
+	}
 }
 
 func TestLongPathsFitTheServersLimits(t *testing.T) {
@@ -86,9 +102,5 @@ func TestLongPathsFitTheServersLimits(t *testing.T) {
 	require.NoError(t, limits.CheckRepoName(gitpush.Name(parts...)))
 	require.NotEqual(t, gitpush.Name(parts...), gitpush.Name(other...))
 
-	origin := gitpush.Origin{Place: gitpush.LocalPlace("/\xe9 (sync 1)/" + strings.Join(parts, "/")), Sync: "0123456789abcdef", Former: true}
-	require.Equal(t, origin, gitpush.ParseOrigin(origin.String()))
-	origin.Runner, origin.Notes = "89abcdef", gitpush.Notes{Closed: 1, Private: 2, Held: strings.Repeat("a", 64)}
-	require.NoError(t, limits.CheckSource(origin.String()))
-	require.Equal(t, origin, gitpush.ParseOrigin(origin.String()))
+	require.NoError(t, limits.CheckSource(gitpush.LocalPlace("/\xe9/"+strings.Repeat("folder/", 1000))))
 }

@@ -10,8 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,13 +34,14 @@ type rule struct {
 // ignorer says which paths under a folder its .gitignore files leave out.
 //
 // Git evaluates them, in a scratch repository that holds only folders and those files.
-// So no personal rule counts. Git isn't run until there is a rule.
+// That lets single rules be skipped, and files in other encodings be read. It isn't started until there is a rule.
 type ignorer struct {
 	top string
 	// skipped are the rules that don't count.
 	skipped []rule
-	// memory outlasts one listing.
-	memory *ruleMemory
+	// excludes are git's rules from elsewhere. They count as the first lines of the .gitignore in excludesAt.
+	excludes   []byte
+	excludesAt string
 	// lastMatch is the rule that gave the last answer.
 	lastMatch rule
 	// scratch and the rest are set once git runs.
@@ -51,13 +54,14 @@ type ignorer struct {
 // enter reads a folder's rules. It must come before any question about what the folder holds.
 func (ig *ignorer) enter(ctx context.Context, dir string) error {
 	path := filepath.Join(dir, ignoreFile)
-	rules, exist, err := readRules(path)
+	rules, err := readRules(path)
 	if err != nil {
 		return err
 	}
-	if exist {
-		ig.memory.keep(dir, rules)
-	} else if rules, exist = ig.memory.recall(dir); !exist {
+	if dir == ig.excludesAt {
+		rules = slices.Concat(ig.excludes, rules)
+	}
+	if len(rules) == 0 {
 		return nil
 	}
 	if ig.check == nil {
@@ -65,19 +69,24 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 			return fmt.Errorf("reading %s: %w", path, err)
 		}
 	}
-	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): ig.withoutSkipped(path, plainRules(rules))})
+	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): ig.withoutSkipped(path, rules)})
 }
 
-func readRules(path string) (rules []byte, exist bool, err error) {
+// readRules returns whole lines, which can be joined to another file's. An absent file has none.
+func readRules(path string) ([]byte, error) {
 	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
-		return nil, false, nil
+	if isAbsent(err) || err == nil && !info.Mode().IsRegular() {
+		return nil, nil
 	}
-	rules, err = os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil // It has just gone.
+	raw, err := os.ReadFile(path)
+	if isAbsent(err) {
+		return nil, nil // It has just gone.
 	}
-	return rules, true, err
+	return append(bytes.TrimPrefix(plainRules(raw), []byte("\uFEFF")), '\n'), err
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
 // withoutSkipped empties lines, so that the others keep their numbers.
@@ -151,7 +160,7 @@ func (ig *ignorer) ignoresFolder(dir string) (bool, error) {
 // ignoresAllIn reports a rule above dir such as "dist/*", by asking about a name that no other would match.
 // It asks a git of its own, since one that has looked into dir takes no notice of dir's rules afterwards.
 func (ig *ignorer) ignoresAllIn(ctx context.Context, dir string) (ignored bool, err error) {
-	probe := &ignorer{top: ig.top, skipped: ig.skipped, memory: ig.memory}
+	probe := &ignorer{top: ig.top, skipped: ig.skipped, excludes: ig.excludes, excludesAt: ig.excludesAt}
 	defer func() { err = errors.Join(err, probe.close()) }()
 	if _, err := probe.enterParents(ctx, probe.top, dir); err != nil {
 		return false, err
@@ -214,14 +223,4 @@ func (ig *ignorer) close() (err error) {
 		err = errors.Join(err, os.RemoveAll(workTree(ig.scratch)))
 	}
 	return err
-}
-
-// ruleTop returns the highest folder whose rules count for a plain folder: the git work tree that it lies in, or else itself.
-func ruleTop(dir string) string {
-	for above := dir; above != filepath.Dir(above); above = filepath.Dir(above) {
-		if isRepo(above) {
-			return above
-		}
-	}
-	return dir
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func writeFiles(t *testing.T, files map[string]string) string {
@@ -56,7 +55,7 @@ func TestAPlainFoldersGitignoreIsRead(t *testing.T) {
 
 func TestRulesAboveAFolderCount(t *testing.T) {
 	files := map[string]string{".gitignore": ".env\nsecrets/\n", "app/.env": "", "app/main": "", "secrets/key": "", "lib/.git/HEAD": ""}
-	require.Equal(t, []string{"main"}, listed(t, writeFiles(t, files)), "folders beside a repository")
+	require.Equal(t, []string{"app/main"}, listed(t, writeFiles(t, files)), "folders beside a repository")
 
 	files[".git/HEAD"] = ""
 	clone := writeFiles(t, files)
@@ -89,26 +88,46 @@ func TestRulesAboveCountBesideARepositoryAndThroughALink(t *testing.T) {
 	require.Equal(t, []string{"app/main"}, listed(t, link))
 
 	require.NoError(t, os.MkdirAll(filepath.Join(top, "part/module/.git"), 0o755))
-	require.Equal(t, []string{"main"}, listed(t, filepath.Join(top, "part")))
-	require.Equal(t, []string{"main"}, listed(t, link))
-}
-
-// notesBesideARepository returns a folder with rules, and the plain folder in it.
-func notesBesideARepository(t *testing.T) (top, notes string) {
-	top = writeFiles(t, map[string]string{".gitignore": "*.env", "notes/a": "", "notes/p.env": "", "lib/.git/HEAD": ""})
-	return top, filepath.Join(top, "notes")
-}
-
-func TestTheOuterFoldersRulesCountInEitherOrder(t *testing.T) {
-	top, notes := notesBesideARepository(t)
-	require.Equal(t, []string{"a"}, listed(t, top, notes))
-	require.Equal(t, []string{"a"}, listed(t, notes, top))
+	require.Equal(t, []string{"app/main"}, listed(t, filepath.Join(top, "part")))
+	require.Equal(t, []string{"app/main"}, listed(t, link))
 }
 
 func TestAFolderGainsNoFileWhenItIsGivenAlone(t *testing.T) {
-	knownbug.Expect(t, "a folder that is pushed by its own path gains what a plain folder above it had left out")
-	top, notes := notesBesideARepository(t)
-	require.Equal(t, listed(t, top), listed(t, notes))
+	top := writeFiles(t, map[string]string{".gitignore": "*.env", "notes/a": "", "notes/p.env": ""})
+	require.Equal(t, []string{"notes/a"}, listed(t, top))
+	require.Equal(t, []string{"a"}, listed(t, filepath.Join(top, "notes")))
+}
+
+func TestAllOfGitsExcludesCount(t *testing.T) {
+	personal := writeFiles(t, map[string]string{"rules": "\uFEFF*.pem\n*.log"})
+	app := pushtest.Init(t, t.TempDir())
+	app.Commit(pushtest.Files{".gitignore": "\uFEFF!kept.log"})
+	app.Git("config", "core.excludesFile", filepath.Join(personal, "rules"))
+	app.Write(pushtest.Files{".git/info/exclude": "/docs/local.env\n!public.pem\ndocs/"})
+	linked := filepath.Join(t.TempDir(), "linked")
+	app.Git("worktree", "add", linked)
+	for _, top := range []string{app.Path, linked} {
+		docs := pushtest.Folder(t, filepath.Join(top, "docs"), pushtest.Files{"local.env": "", "key.pem": "", "public.pem": "", "a.log": "", "kept.log": ""})
+		require.Equal(t, []string{"kept.log", "public.pem"}, listed(t, docs.Path))
+	}
+}
+
+func TestTheUsersExcludesCountOutsideAWorkTree(t *testing.T) {
+	t.Setenv("GIT_CONFIG_GLOBAL", os.DevNull)
+	t.Setenv("XDG_CONFIG_HOME", writeFiles(t, map[string]string{"git/ignore": "/conf/key"}))
+	dir := writeFiles(t, map[string]string{"a": "", "conf/key": ""})
+	require.Equal(t, []string{"a"}, listed(t, dir))
+
+	home := writeFiles(t, map[string]string{"settings": "[core]\nexcludesFile = ~/rules\n", "rules": "a"})
+	t.Setenv("HOME", home)
+	t.Setenv("GIT_CONFIG_GLOBAL", filepath.Join(home, "settings"))
+	require.Equal(t, []string{"conf/key"}, listed(t, dir))
+}
+
+func TestAFolderWithoutRulesNeedsNoGit(t *testing.T) {
+	t.Setenv("PATH", "")
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	require.Equal(t, []string{"a"}, listed(t, writeFiles(t, map[string]string{"a": ""})))
 }
 
 func TestRulesAreReadAsPeopleSaveThem(t *testing.T) {

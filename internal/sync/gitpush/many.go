@@ -28,7 +28,8 @@ func Workers() int { return min(max(2*runtime.GOMAXPROCS(0), 8), 32) }
 // PushAll pushes the sources side by side, and tells done of each, one at a
 // time. One that fails doesn't stop the others. It draws a progress bar on
 // screen, if that is a terminal.
-func PushAll(ctx context.Context, c *client.Client, sources []*Source, options Options, screen io.Writer, done func(*Source, Result, error)) {
+func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, screen io.Writer, done func(*Source, Result, error)) {
+	sources := f.Sources
 	if len(sources) == 0 {
 		return
 	}
@@ -39,7 +40,10 @@ func PushAll(ctx context.Context, c *client.Client, sources []*Source, options O
 		progressbar.OptionSetWriter(screen),
 		progressbar.OptionSetDescription("Indexing "+english.Plural(len(sources), "repository", "repositories")),
 		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetPredictTime(false), progressbar.OptionClearOnFinish())
-	options.places = newPlaces(ctx, c)
+	options.places = f.onServer
+	if options.places == nil {
+		options.places = newPlaces(ctx, c)
+	}
 	var reporting sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(Workers())

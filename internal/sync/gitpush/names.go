@@ -84,13 +84,16 @@ func NamesOfPath(path string) (names []string) {
 
 // separateNames gives a suffix to every source that shares a name. None keeps the plain one, since that
 // repository's readers may not be meant to see it. One that has been pushed before finds its name again in Locate.
+// The rest of a folder may have no files, so it costs no other source its name.
 func separateNames(sources []*Source) {
-	uses := map[string]int{}
+	byName := map[string][]*Source{}
 	for _, source := range sources {
-		uses[strings.ToLower(source.Name)]++
+		name := strings.ToLower(source.Name)
+		byName[name] = append(byName[name], source)
 	}
 	for _, source := range sources {
-		if uses[strings.ToLower(source.Name)] > 1 {
+		isRival := func(other *Source) bool { return other != source && (source.IsRest || !other.IsRest) }
+		if slices.ContainsFunc(byName[strings.ToLower(source.Name)], isRival) {
 			source.Name += suffix(source.Path)
 		}
 	}

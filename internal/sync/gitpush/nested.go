@@ -12,26 +12,25 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// withNested returns a repository's path, and those of the repositories inside its work tree. It leaves out
+// nestedRepos caches the repositories inside each work tree, by its path, since git reads the whole tree to find them.
+type nestedRepos map[string][]string
+
+// within returns a repository's path, and those of the repositories inside its work tree. It leaves out
 // submodules, and what lies in an ignored or hidden folder, which is mostly a build's dependencies or a cache.
-func (s *survey) withNested(ctx context.Context, path string) []string {
-	if all, isKnown := s.nested[path]; isKnown {
+func (n nestedRepos) within(ctx context.Context, path string) []string {
+	if all, isKnown := n[path]; isKnown {
 		return all
 	}
 	all := []string{path}
-	for _, inner := range s.reposInside(ctx, path) {
-		all = append(all, s.withNested(ctx, inner)...)
+	for _, inner := range reposInside(ctx, path) {
+		all = append(all, n.within(ctx, inner)...)
 	}
-	s.nested[path] = all
+	n[path] = all
 	return all
 }
 
-// reposInside returns the repositories to index inside a work tree, or inside a folder that has ceased to be one.
-func (s *survey) reposInside(ctx context.Context, path string) (repos []string) {
-	if !isRepo(path) {
-		inside, _ := s.search(path) // Its own push is refused anyway.
-		return slices.DeleteFunc(inside.repos, isSymlink)
-	}
+// reposInside returns the outermost repositories to index inside a work tree.
+func reposInside(ctx context.Context, path string) (repos []string) {
 	for _, name := range innerRepos(ctx, path) {
 		inner := filepath.Join(path, name)
 		above := strings.Split(name, string(filepath.Separator))
@@ -128,9 +127,6 @@ func (f *Found) LeftOutRepos(ctx context.Context) (paths []string) {
 			paths = append(paths, path)
 		}
 		return len(paths) < maxLeftOut
-	}
-	for _, path := range f.hiddenRepos {
-		add(path)
 	}
 	goOn := visitRepos(ctx, f.hidden, isRepo, add)
 	for _, workTree := range f.workTrees {

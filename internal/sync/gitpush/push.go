@@ -8,7 +8,8 @@
 // changes nothing.
 //
 // The server keeps each repository's Origin. A source changes neither the files
-// nor the settings of another's repository, unless the user named that.
+// nor the settings of another's repository, unless the user named that. And a
+// push that only guesses at its repository never reaches readers: see isGuess.
 //
 // Memory is one file's content, and some 100 bytes for each distinct blob. A
 // plain folder's list of files is held too, and so are the paths that have attributes.
@@ -26,7 +27,6 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -95,6 +95,8 @@ type Options struct {
 	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
 	// Such a caller has also located the source, and calls Push through Patiently.
 	Base *string
+	// Vouched says that the caller knows the repository to be this source's, as a mirror does by its URL.
+	Vouched bool
 	// Wait returns only once the commit is searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
@@ -105,6 +107,11 @@ type Options struct {
 }
 
 func (o Options) publishes() bool { return o.Public != nil && *o.Public }
+
+func (o Options) closes() bool { return o.Public != nil && !*o.Public }
+
+// ErrNoRest says that a folder of repositories has no other files worth a repository, and has none yet.
+var ErrNoRest = errors.New("it has no other files")
 
 // ErrMoved says that the server no longer has Options.Base.
 var ErrMoved = errors.New("another push came first")
@@ -117,7 +124,7 @@ type Result struct {
 	Repo   string `json:"repo"`
 	Commit string `json:"commit"`
 	// Origin is the repository's, now. It is zero if the repository is left without a source.
-	Origin Origin `json:"-"`
+	Origin api.Origin `json:"-"`
 	// Changed is false if the server had the commit already.
 	Changed bool `json:"changed"`
 	Full    bool `json:"full"`
@@ -140,8 +147,8 @@ func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or
 // Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
 	var withheld string
-	if source.IsFound && options.publishes() {
-		withheld = WhyWithheld(ctx, source.Path, source.IsNested)
+	if options.publishes() {
+		withheld = source.whyWithheld(ctx)
 	}
 	if withheld != "" {
 		options.Public = nil
@@ -154,9 +161,13 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		p.options.places = newPlaces(ctx, c)
 	}
 	if !source.TakeOver {
-		if err := p.locate(ctx); err != nil {
-			return Result{}, err
-		}
+		err = p.locate(ctx)
+	}
+	if p.isNeedless(ctx) {
+		return Result{}, ErrNoRest
+	}
+	if err != nil {
+		return Result{}, err
 	}
 	err = Patiently(ctx, func() (err error) {
 		result, err = p.push(ctx)
@@ -166,18 +177,27 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 	return result, err
 }
 
+// isNeedless reports the rest of a folder that has at most hidden files, and no repository to empty.
+func (p *pusher) isNeedless(ctx context.Context) bool {
+	plain, isPlain := p.source.tree.(*folder)
+	if !isPlain || !p.source.IsRest || plain.hasVisibleFiles(ctx) {
+		return false
+	}
+	repo, err := Lookup(ctx, p.client, p.source.Name)
+	if err != nil {
+		return api.HasCode(err, api.CodeForbidden)
+	}
+	return repo == nil || !p.source.isSourceOf(ctx, p.client, repo)
+}
+
 func (p *pusher) push(ctx context.Context) (Result, error) {
 	options := p.options
 	// A repository turns private before new content arrives, and public only after.
 	// The server then hides the replaced commit from the new readers.
-	if options.Public != nil && !*options.Public {
+	if options.closes() {
 		if _, err := p.source.SetPublic(ctx, p.client, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
-	}
-	if p.source.isFormerRepo {
-		return Result{}, api.Errorf(api.CodeOtherSource, "Restore its .git. To push all of its files as a plain folder, give a name with --repo.",
-			"%s is no git repository, but one has been at that path", p.source.Path)
 	}
 	result, err := p.pushLatest(ctx)
 	if err == nil && !p.unproved {
@@ -199,39 +219,23 @@ type pusher struct {
 	options Options
 	// before is the repository as the last attempt found it, or nil if there was none.
 	before *api.Repo
-	// branchNote and clonesNote are what the attempt is to leave in the source as Notes.Branch and Notes.Without. A branchNote of "" changes nothing.
-	branchNote, clonesNote string
+	// branchNote is what the attempt is to leave in the source as Notes.Branch. If it is "", that stays.
+	branchNote string
+	// guess is what isGuess says of the attempt.
+	guess bool
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
 	unproved bool
 }
 
-func (p *pusher) originAfter(repo *api.Repo, pushing bool) Origin {
+func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 	if p.unproved {
-		return Origin{}
+		return api.Origin{}
 	}
 	after := p.source.originAfter(repo, pushing)
 	after.Branch = cmp.Or(p.branchNote, after.Branch)
-	after.Without = p.clonesNote
 	return after
-}
-
-// chooseNotes sets branchNote and clonesNote. A token that can only push would drop the repository's links by changing its source, so then the notes stay.
-func (p *pusher) chooseNotes(ctx context.Context, repo *api.Repo, branch git.Branch) error {
-	p.branchNote, p.clonesNote = noteOfBranch(branch.Ref), p.source.noteOfClones()
-	if repo == nil || repo.WebURL == "" {
-		return nil
-	}
-	recorded := ParseOrigin(repo.Source)
-	if cmp.Or(p.branchNote, recorded.Branch) == recorded.Branch && p.clonesNote == recorded.Without {
-		return nil
-	}
-	session, err := p.client.Session(ctx)
-	if err == nil && !session.Admin {
-		p.branchNote, p.clonesNote = "", recorded.Without
-	}
-	return err
 }
 
 // publish makes the repository public, unless another source has taken it since the push.
@@ -292,14 +296,6 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
-	if repo != nil {
-		recorded := ParseOrigin(repo.Source)
-		p.source.takeNote(recorded)
-		p.clonesNote = recorded.Without
-	}
-	if err := p.checkDivided(ctx, repo); err != nil {
-		return Result{}, err
-	}
 	commit, err := p.source.tree.head(ctx)
 	if err != nil {
 		return Result{}, err
@@ -308,22 +304,17 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if err := p.chooseNotes(ctx, repo, branch); err != nil {
-		return Result{}, err
-	}
+	p.branchNote = noteOfBranch(branch.Ref)
 	if repo == nil {
 		return p.create(ctx, commit)
 	}
 	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo), p.checkBranch(repo, branch)); err != nil {
 		return Result{}, err
 	}
-	if err := p.checkFormerFolder(ctx, repo, commit); err != nil {
-		return Result{}, err
-	}
-	if err := p.checkEarlierDivision(ctx, repo, commit); err != nil {
-		return Result{}, err
-	}
 	base := repo.AcknowledgedCommit
+	if isSameCommit(base, commit) {
+		commit = base
+	}
 	p.unproved = false
 	isSourceless := repo.Source == "" && !IsBlank(repo)
 	if isSourceless {
@@ -336,14 +327,12 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 			p.unproved = !may
 		}
 	}
-	if commit != "" && commit != base {
-		if err := p.checkHistory(ctx, repo); err != nil {
-			return Result{}, err
-		}
-	}
+	p.guess = p.isGuess(ctx, repo, commit)
 	switch {
 	case commit == "" && IsBlank(repo):
 		return p.leave(ctx, repo)
+	case p.guess && IsShared(repo):
+		return Result{}, p.errGuess() // The server would say the same.
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
@@ -367,12 +356,12 @@ func CommitOf(repo *api.Repo) string {
 // create makes the repository. A push alone makes a private one.
 func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	origin := p.source.Origin
-	origin.Branch, origin.Without = p.branchNote, p.clonesNote
-	repo := &api.Repo{Source: origin.String()}
+	origin.Branch = p.branchNote
+	repo := &api.Repo{Source: origin.Place, Origin: origin}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()
 	if commit == "" || public {
-		settings := api.RepoSettings{Public: public, Source: &repo.Source}
+		settings := api.RepoSettings{Public: public, Origin: &origin}
 		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
 			return Result{}, markUnanswered(err)
 		}
@@ -380,6 +369,7 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	if commit == "" {
 		return Result{Repo: p.source.Name, Origin: origin, Searchable: true}, nil
 	}
+	p.guess = p.isGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 }
 
@@ -387,14 +377,14 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	commit := repo.AcknowledgedCommit
 	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.originAfter(repo, false), Searchable: repo.IndexedCommit == commit}
-	return result, p.recordSource(ctx, repo, result.Origin.String())
+	return result, p.recordOrigin(ctx, repo, result.Origin)
 }
 
-func (p *pusher) recordSource(ctx context.Context, repo *api.Repo, source string) error {
-	if source == repo.Source {
+func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Origin) error {
+	if origin == repo.Origin {
 		return nil
 	}
-	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Source: &source})
+	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Origin: &origin})
 	return err
 }
 
@@ -406,21 +396,33 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	}
 	header := p.header(repo, true)
 	if change.commit == noCommit {
-		header.Source = holding(header.Source, repo)
+		header.Origin.Held = LastCommit(repo) // It will tell whether what returns is the same.
 	}
-	if repo.Source != "" && !header.TakeOver {
-		// Unlike take_over, this fails if another source has had the repository since it was checked.
-		if err := p.recordSource(ctx, repo, header.Source); err != nil {
+	if repo.Source == "" || header.TakeOver {
+		return p.send(ctx, header, change, attributes)
+	}
+	// The origin is a write of its own. Unlike take_over, that fails if another source has had the repository since it was checked.
+	if !header.Guess {
+		if err := p.recordOrigin(ctx, repo, *header.Origin); err != nil {
 			return Result{}, err
 		}
+		return p.send(ctx, header, change, attributes)
 	}
-	return p.send(ctx, header, change, attributes)
+	// A guess goes first, so that it has changed nothing if it is refused.
+	after := *header.Origin
+	header.Origin = &repo.Origin
+	result, err := p.send(ctx, header, change, attributes)
+	if err != nil {
+		return Result{}, err
+	}
+	result.Origin = after
+	return result, p.recordOrigin(ctx, repo, after)
 }
 
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 	return api.PushHeader{
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
-		Source: p.originAfter(repo, pushing).String(), TakeOver: p.source.TakeOver,
+		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.guess,
 	}
 }
 
@@ -454,26 +456,19 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 	return result, err
 }
 
-// holding adds to a source the commit of a repository that is about to be emptied. It will tell whether what returns is the same.
-func holding(source string, repo *api.Repo) string {
-	origin := ParseOrigin(source)
-	origin.Held = LastCommit(repo)
-	return origin.String()
-}
-
 // Empty takes all files out of a repository, and leaves its settings.
 func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
 	if IsBlank(repo) {
 		return nil
 	}
-	source := repo.Source
-	if source != "" {
-		source = holding(source, repo)
-		if _, err := c.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Source: &source}); err != nil {
+	origin := repo.Origin
+	if origin.Place != "" {
+		origin.Held = LastCommit(repo)
+		if _, err := c.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Origin: &origin}); err != nil {
 			return err
 		}
 	}
-	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Source: source}
+	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Origin: &origin}
 	_, err := c.Push(ctx, client.Push{Header: header, Wait: wait})
 	return err
 }

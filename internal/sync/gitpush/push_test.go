@@ -38,8 +38,8 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
-	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path), Notes: gitpush.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch}}, result.Origin)
-	result.Origin = gitpush.Origin{}
+	require.Equal(t, api.Origin{Place: gitpush.LocalPlace(path), Notes: api.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch}}, result.Origin)
+	result.Origin = api.Origin{}
 	return result
 }
 
@@ -283,7 +283,7 @@ func TestFolderLeavesOutGitAndSpurData(t *testing.T) {
 		".env.example": "1", "sub/.git/config": "2", "sub/code": "3", "data/admin-token": "secret", "data/processes.json": "[]",
 	})
 	push(t, s, "o/r", dir.Path)
-	require.Equal(t, files{".env.example": "1", "sub/code": "3"}, s.Files("o/r"))
+	require.Equal(t, files{".env.example": "1"}, s.Files("o/r"))
 	require.False(t, push(t, s, "o/r", dir.Path).Changed)
 }
 

@@ -51,11 +51,12 @@ func TestAnUnansweredOpeningIsNotRepeated(t *testing.T) {
 
 func TestANoteThatIsWrittenDuringAnUploadStays(t *testing.T) {
 	s, repo, _ := withSecret(t)
-	noted := s.Repo("o/r").Source + " (private 7)"
-	s.BeforeNextPush(func() { setSource(t, s, "o/r", noted) })
+	noted := s.Repo("o/r").Origin
+	noted.Private = 7
+	s.BeforeNextPush(func() { s.Patch("o/r", api.RepoPatch{Origin: &noted}) })
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 	require.Equal(t, files{"a": "1", "secret": "2"}, s.Files("o/r"))
-	require.Equal(t, noted, s.Repo("o/r").Source)
+	require.Equal(t, noted, s.Repo("o/r").Origin)
 }
 
 func TestAFolderThatGoesBackDuringItsUploadIsPushedAgain(t *testing.T) {

@@ -2,11 +2,48 @@ package gitpush
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spur-search/spur/api"
 )
 
 // The checks in this file keep a repository's readers from being shown other code than they were given.
+
+// IsShared reports a repository that others than the admin can read, as far as the caller's token is shown.
+func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(repo.Readers) > 0) }
+
+// isGuess reports whether only its path suggests that a commit belongs in repo.
+//
+// A path says little: CI reuses its folders, clones are moved, and a folder may have lost its .git or its .gitignore.
+// No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if the user
+// has named that, or if the source holds the commit that it replaces. A plain folder that has changed never does.
+//
+// A guess may replace what only the admin can read, so that a private folder or a rewritten clone needs no flag.
+// The push says that it is one, and the catalog refuses it if the repository is public or has readers as it lands.
+// That covers a grant during the upload, and readers that this token isn't shown. A proof can't go stale either,
+// since the push lands only on the commit that it was proved against.
+func (p *pusher) isGuess(ctx context.Context, repo *api.Repo, commit string) bool {
+	switch {
+	case p.source.TakeOver, p.source.isHooks, p.options.Vouched:
+		return false
+	case commit == repo.AcknowledgedCommit:
+		return false
+	case isUnused(repo):
+		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
+		return !p.options.publishes() && !p.options.CreatePublic
+	}
+	return !p.source.IsGit() || !HoldsAt(p.source.Path)(ctx, p.client, repo)
+}
+
+// errGuess is the refusal of a guess, in the words of the command line.
+func (p *pusher) errGuess() error {
+	reason := "doesn't hold its indexed commit"
+	if !p.source.IsGit() {
+		reason = "is a plain folder, which has no history to prove that it is the same"
+	}
+	return api.Errorf(api.CodeHasReaders, fmt.Sprintf("If its readers should see what is there now, push that path with --repo %s.", p.source.Name),
+		"%s keeps its files, since others can read it, and %s %s", p.source.Name, p.source.Path, reason)
+}
 
 // checkKind refuses a plain folder in place of a git repository. That is one that has lost its .git,
 // or most of its parts, and its files would include what git never tracked.
@@ -41,48 +78,6 @@ func (p *pusher) errNotAdopted(repo *api.Repo) error {
 	}
 	return api.Errorf(api.CodeOtherSource, "If this is its source, give its name with --repo once."+ifFork,
 		"%s may have readers, and Spur has no record that it came from %s", repo.Name, p.source.Origin.Place)
-}
-
-// checkHistory refuses a git repository that has taken the folder of one that anyone can read. A force-push
-// leaves the replaced commit behind, and a new repository lacks it. So does a shallow clone, which can't be judged.
-func (p *pusher) checkHistory(ctx context.Context, repo *api.Repo) error {
-	local, isGit := p.source.tree.(gitTree)
-	last := LastCommit(repo)
-	if !isGit || (last == "" && !HasLostItsCommit(repo)) || p.source.TakeOver || p.options.Base != nil {
-		return nil
-	}
-	if local.repo.HasCommit(ctx, last) || local.repo.IsShallow(ctx) {
-		return nil
-	}
-	return p.refuseIfRead(ctx, repo, p.source.errReplaced())
-}
-
-// checkFormerFolder refuses a git repository that has taken the path of a plain folder that anyone
-// can read. After `git init` in the folder itself, the files are still there.
-// They stay indexed until the first commit, or nothing would be left to compare that with.
-func (p *pusher) checkFormerFolder(ctx context.Context, repo *api.Repo, commit string) error {
-	switch {
-	case !isOfFolder(repo), !p.source.IsGit(), p.source.TakeOver:
-		return nil
-	case !p.source.Holds(ctx, p.client, repo):
-		return p.refuseIfRead(ctx, repo, p.source.errReplaced())
-	case commit == "":
-		return p.refuseIfRead(ctx, repo, api.Errorf(api.CodeOtherSource, "Make its first commit.",
-			"%s keeps the folder's last files, since %s is now a git repository with no commit", repo.Name, p.source.Path))
-	}
-	return nil
-}
-
-// refuseIfRead is for a source that may be another repository. It lets that pass if no one would gain.
-func (p *pusher) refuseIfRead(ctx context.Context, repo *api.Repo, refusal error) error {
-	hasReaders, err := p.mayHaveReaders(ctx, repo)
-	if err != nil {
-		return err
-	}
-	if hasReaders || (repo.Public && !p.options.publishes()) {
-		return refusal
-	}
-	return nil
 }
 
 // mayHaveReaders allows for a token that can only push, which isn't shown them.

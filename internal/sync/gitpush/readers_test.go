@@ -23,6 +23,13 @@ func pushed(t *testing.T) (*pushtest.Server, pushtest.Dir) {
 	return s, repo
 }
 
+// pushedFolder returns a plain folder that has been pushed as o/r.
+func pushedFolder(t *testing.T) (*pushtest.Server, pushtest.Dir) {
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), files{"a": "1"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path))
+	return s, dir
+}
+
 func TestWhatIsLeftOfARepositoryIsNoPlainFolder(t *testing.T) {
 	work := pushtest.Init(t, t.TempDir())
 	work.Commit(files{"a": "1"})
@@ -173,7 +180,7 @@ func TestANewRepositoryInAnOldFolderGetsNoReaders(t *testing.T) {
 		require.Equal(t, files{"a": "amended"}, s.Files("o/r"), name)
 
 		replace(repo)
-		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), name)
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
 		repo.Commit(files{"secret": "2"})
 		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "%s, after it was seen empty", name)
 	}
@@ -245,10 +252,11 @@ func TestAHooksConfiguredNameTakesOverNothing(t *testing.T) {
 		fork.Git("clone", repo.Path, ".")
 		fork.Commit(files{"a": "secret"})
 		require.ErrorContains(t, pushByHook(t, s, fork.Path), "comes from", name)
-		require.NoError(t, os.RemoveAll(repo.Path))
-		pushtest.Init(t, repo.Path).Commit(files{"b": "secret"})
-		require.ErrorContains(t, pushByHook(t, s, repo.Path), "another repository", name)
 		require.Equal(t, files{"a": "2"}, s.Files("o/r"), name)
+
+		require.NoError(t, os.RemoveAll(repo.Path))
+		pushtest.Init(t, repo.Path).Commit(files{"b": "rewritten"})
+		require.NoError(t, pushByHook(t, s, repo.Path), "at its own path, the setting names it")
 
 		push(t, s, "o/r", fork.Path)
 		fork.Commit(files{"a": "3"})
@@ -302,7 +310,10 @@ func TestAGitRepositoryInAPlainFoldersPlaceGetsNoReaders(t *testing.T) {
 	repo := pushtest.Init(t, dir.Path)
 	require.Equal(t, refused, pushUnnamed(t, s, dir.Path), "emptied, it would pass for any repository's")
 	repo.Commit(files{"guide": "2"})
-	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "git init in the folder itself")
+	require.Equal(t, refused, pushUnnamed(t, s, dir.Path), "the same paths prove nothing")
+	push(t, s, "o/r", dir.Path)
+	repo.Commit(files{"guide": "3"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path), "once it has been named")
 }
 
 func TestACloneIsComparedWithAPlainFolderByWhatItWouldSend(t *testing.T) {

@@ -45,13 +45,16 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	}
 	header.Commit, header.Full, header.Files = change.commit, change.full, count
 	answer, err := p.client.Push(ctx, client.Push{Header: header, Lines: lines, Wait: p.options.Wait})
+	if api.HasCode(err, api.CodeHasReaders) {
+		return Result{}, p.errGuess()
+	}
 	if api.HasCode(err, api.CodeOtherSource) {
 		return Result{}, fmt.Errorf("%w: %w", errSourceMoved, err)
 	}
 	if err != nil {
 		return Result{}, markUnanswered(err)
 	}
-	result.Origin, result.Searchable = ParseOrigin(header.Source), answer.Searchable
+	result.Origin, result.Searchable = *header.Origin, answer.Searchable
 	return result, nil
 }
 

@@ -25,14 +25,8 @@ type Source struct {
 	IsFound bool
 	// isHooks says that its name comes from a hook's settings.
 	isHooks bool
-	// isDivided says that it is a plain folder whose contents are now sources of their own. Its push only marks its repository, and is refused.
-	isDivided bool
-	// earlierDivision is what is known of whether an earlier release, which left no mark, has divided this plain folder.
-	earlierDivision evidence
-	// isFollowed says that it is a plain folder that this process follows, and has pushed in one piece.
-	isFollowed bool
-	// isFormerRepo says that it is a plain folder whose path is known as a git repository's. Its push is refused.
-	isFormerRepo bool
+	// IsRest says that it is a plain folder of repositories, and stands for the files that lie outside them.
+	IsRest bool
 	// Branch is set for a clone, and is the remote's that it holds.
 	Branch *git.Branch
 	tree   tree
@@ -52,41 +46,30 @@ func Open(path string) (*Source, error) {
 	if filepath.Base(path) == ".git" {
 		path = filepath.Dir(path)
 	}
-	plain := &folder{root: path}
-	source := &Source{Path: path, tree: plain}
+	source := &Source{Path: path, tree: &folder{root: path}}
 	if repo, ok := git.Find(path); ok {
 		source.tree = gitTree{repo}
 	}
 	source.Identity = Identity{
-		Name: shortName(path), Origin: Origin{Place: LocalPlace(path)},
-		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: holds(plain),
+		Name: shortName(path), Origin: api.Origin{Place: LocalPlace(path)},
+		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: HoldsAt(path),
 	}
 	return source, nil
 }
 
-// HoldsAt is the Witness of the repository or folder at path.
-func HoldsAt(path string) Witness { return holds(&folder{root: path}) }
-
-// holds lists a plain folder as its push would, so that what that leaves out doesn't count against it.
-func holds(plain *folder) Witness {
-	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
-		if isOfFolder(pushed) {
-			fresh := folder{root: plain.root, foundUnder: plain.foundUnder, apart: plain.apart, hiddenRepos: plain.hiddenRepos} // A listing is for one goroutine.
-			fresh.clones.takeNote(ParseOrigin(pushed.Source).Without)
-			return fresh.resembles(ctx, c, pushed)
+// HoldsAt is the Witness of the repository or folder at path. A plain folder has no history, so any passes for
+// any other. That finds it a name, and proves nothing: see isGuess.
+func HoldsAt(path string) Witness {
+	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
+		if repo, isGit := git.Find(path); isGit {
+			return repo.HasCommit(ctx, LastCommit(pushed))
 		}
-		repo, ok := git.Find(plain.root)
-		return ok && repo.HasCommit(ctx, LastCommit(pushed))
+		return isOfFolder(pushed)
 	}
 }
 
 // NameAs makes the source replace the repository of this name, wherever that came from.
-func (s *Source) NameAs(name string) {
-	s.Name, s.Aliases, s.TakeOver = name, nil, true
-	if plain, isPlain := s.tree.(*folder); isPlain {
-		plain.withWorkTrees = true
-	}
-}
+func (s *Source) NameAs(name string) { s.Name, s.Aliases, s.TakeOver = name, nil, true }
 
 // NameAsHook gives the source the name in a hook's settings. That was given once, where a --repo that is
 // typed is meant now. So it follows a rename, and takes over nothing: the name may since have gone to other code.
@@ -96,19 +79,4 @@ func (s *Source) NameAsHook(name string) { s.Name, s.Aliases, s.isHooks = name, 
 func (s *Source) IsGit() bool {
 	_, ok := s.tree.(gitTree)
 	return ok
-}
-
-// takeNote tells a plain folder which clones its repository's source lists. One that the user has named leaves none out.
-func (s *Source) takeNote(recorded Origin) {
-	if plain, isPlain := s.tree.(*folder); isPlain && !plain.withWorkTrees {
-		plain.clones.takeNote(recorded.Without)
-	}
-}
-
-// noteOfClones is what its repository's source should list.
-func (s *Source) noteOfClones() string {
-	if plain, isPlain := s.tree.(*folder); isPlain {
-		return plain.clones.note()
-	}
-	return ""
 }

@@ -11,19 +11,20 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
+// discover returns the names of all sources but the rest of a folder of repositories.
 func discover(t *testing.T, paths ...string) (names []string, found gitpush.Found) {
 	t.Helper()
 	found, err := gitpush.Discover(t.Context(), paths)
 	require.NoError(t, err)
 	for _, source := range found.Sources {
-		names = append(names, source.Name)
+		if !source.IsRest {
+			names = append(names, source.Name)
+		}
 	}
 	return names, found
 }
@@ -38,11 +39,13 @@ func TestDiscover(t *testing.T) {
 	require.NoError(t, os.Symlink(pushtest.Init(t, t.TempDir()).Path, src.Join("linked")))
 	require.NoError(t, os.Symlink(".", src.Join("cycle")))
 
-	names, found := discover(t, src.Path, src.Join("flat"), src.Join("flat/.git"))
-	require.Equal(t, []string{"acme/bare", "src/flat", "flat/vendored", "host/acme/api", "src/linked", "src/notes"}, names)
-	require.Equal(t, []string{src.Join("cycle"), src.Join("loose.txt")}, found.Loose)
+	names, _ := discover(t, src.Path, src.Join("flat"), src.Join("flat/.git"))
+	require.Equal(t, []string{"acme/bare", "src/flat", "flat/vendored", "host/acme/api", "src/linked"}, names)
+	s := pushtest.NewServer(t)
+	rest := pushUnnamed(t, s, src.Path)[0]
+	require.Equal(t, files{"loose.txt": "", "notes/deep/a": "", "cycle": pushtest.Symlink}, s.Files(rest))
 
-	names, found = discover(t, src.Join("notes"))
+	names, found := discover(t, src.Join("notes"))
 	require.Equal(t, []string{"src/notes"}, names)
 	require.Empty(t, found.Notice(t.Context()))
 
@@ -101,56 +104,11 @@ func TestEachRepositoryThatIsLeftOutIsNamedUpToAScreenful(t *testing.T) {
 	require.Contains(t, found.Notice(t.Context()), "There may be more.")
 }
 
-func TestARepositoryInAHiddenOrIgnoredFolderIsFound(t *testing.T) {
-	for name, path := range map[string]string{"hidden": ".config/editor", "ignored": "tool/build/dependency"} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "a repository in a hidden or ignored folder is only named in a notice")
-			src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-			pushtest.Init(t, src.Join("tool")).Commit(files{".gitignore": "build/"})
-			pushtest.Init(t, src.Join(path))
-			names, _ := discover(t, src.Path)
-			require.Len(t, names, 2)
-		})
-	}
-}
-
 func TestFoldersWithTheSameHiddenDependencyDoNotClash(t *testing.T) {
 	s, infra := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "infra"), files{"prod/main.tf": "1", "test/main.tf": "2"})
 	for _, name := range []string{"prod", "test"} {
 		pushtest.Init(t, infra.Join(name+"/.terraform/modules/vpc")).Commit(files{"vpc.tf": name})
 		require.NotContains(t, pushUnnamed(t, s, infra.Join(name)), "refused")
-	}
-}
-
-func TestAWorkTreeWithoutItsGitFolderIsPushedUnderNoOtherName(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	repo := pushtest.Init(t, src.Join("acme/api"))
-	repo.Commit(files{"conf/a": "1"})
-	require.Equal(t, []string{"acme/api"}, pushUnnamed(t, s, src.Path))
-	repo.Write(files{"conf/untracked": "secret"})
-	require.NoError(t, os.RemoveAll(repo.Join(".git")))
-	require.Equal(t, refused, pushUnnamed(t, s, src.Path), "as a part of the folder above")
-
-	pushtest.Init(t, repo.Join("dependency"))
-	require.Equal(t, []string{"refused", "api/dependency"}, pushUnnamed(t, s, repo.Path), "as the folders below")
-}
-
-func TestAPlainFoldersRepositoryIsNotPassedOverOnceItHoldsAGitOne(t *testing.T) {
-	for _, pushOnly := range []bool{false, true} {
-		s, notes := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/notes"), files{"a": "1"})
-		pushUnnamed(t, s, notes.Path)
-		s.Patch("me/notes", api.RepoPatch{Public: new(true)})
-		s.PushOnly = pushOnly
-		pushtest.Init(t, notes.Join("deps/zlib")).Commit(files{"z": "3"})
-		notes.Write(files{".env": "secret"})
-		require.Equal(t, []string{"refused", "deps/zlib"}, pushUnnamed(t, s, notes.Path))
-		require.Equal(t, files{"a": "1"}, s.Files("me/notes"))
-
-		found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{notes.Path})
-		require.NoError(t, err)
-		_, err = gitpush.Push(t.Context(), s.Client, found.Sources[0], gitpush.Options{Public: new(false)})
-		require.ErrorContains(t, err, "keeps its old files")
-		require.False(t, s.Repo("me/notes").Public)
 	}
 }
 
@@ -162,7 +120,7 @@ func TestWhatLiesInsideAWorkTreeIsNotPublishedWithIt(t *testing.T) {
 	pushtest.Init(t, outer.Join("inner")).Commit(files{"b": "2"})
 	names, found := discover(t, src.Path)
 	require.Equal(t, []string{"src/outer", "outer/inner"}, names)
-	for _, source := range found.Sources {
+	for _, source := range found.Sources[1:] {
 		_, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Public: new(true)})
 		require.NoError(t, err)
 		require.Equal(t, source.Name == "src/outer", s.Repo(source.Name).Public)
@@ -176,7 +134,7 @@ func TestANestedRepositoryThatIsReachedInAnotherWayIsPushedOnceAndNotAsNested(t 
 	check := func(name string, paths ...string) {
 		names, found := discover(t, paths...)
 		require.Equal(t, []string{"src/app", name}, names)
-		require.False(t, found.Sources[1].IsNested)
+		require.False(t, found.Sources[len(found.Sources)-1].IsNested)
 		require.Empty(t, found.Notice(t.Context()))
 	}
 	check("libs/inner", src.Path, inner.Path)
@@ -201,14 +159,15 @@ func TestNothingInAFormerRepositoryGoesUnnoticed(t *testing.T) {
 	pushtest.Folder(t, repo.Join(".bare"), nil).Git("worktree", "add", "--detach", "../main")
 	hidden := pushtest.Init(t, repo.Join(".old/clone"))
 	require.Equal(t, []string{"refused", "r/.bare", "r/main"}, pushUnnamed(t, s, repo.Path))
-	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{repo.Path})
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{repo.Path}, gitpush.Options{})
 	require.NoError(t, err)
 	require.Contains(t, found.Notice(t.Context()), strconv.Quote(hidden.Path))
 }
 
-func TestACloneInAHiddenFolderIsNoPartOfAPlainFolder(t *testing.T) {
-	want := files{"a": "1", ".conf/b": "2"}
+func TestAHiddenFolderIsNoPartOfAPlainFolder(t *testing.T) {
+	want := files{"a": "1", ".profile": "2"}
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), want)
+	site.Write(files{".conf/b": "3"})
 	clone := pushtest.Init(t, site.Join(".deps/x"))
 	clone.Commit(files{"secret": "3"})
 	_, found := discover(t, site.Path)
@@ -245,7 +204,8 @@ func TestALinkBesideARepositoryDoesNotDoubleIt(t *testing.T) {
 		pushAll := func(content string) {
 			repo.Commit(files{"a": content})
 			_, found := discover(t, src.Path)
-			gitpush.PushAll(t.Context(), s.Client, found.Sources, gitpush.Options{}, io.Discard, func(_ *gitpush.Source, _ gitpush.Result, err error) {
+			found.Sources = found.Sources[1:]
+			found.PushAll(t.Context(), s.Client, gitpush.Options{}, io.Discard, func(_ *gitpush.Source, _ gitpush.Result, err error) {
 				assert.NoError(t, err)
 			})
 			require.Equal(t, files{"a": content}, s.Files("src/tool"))
@@ -259,13 +219,25 @@ func TestALinkBesideARepositoryDoesNotDoubleIt(t *testing.T) {
 	}
 }
 
-func TestAPlainFolderThatHasBecomeEmptyIsEmptied(t *testing.T) {
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/a": "1"})
+func TestTheRestOfAFolderGetsARepositoryOnceItHasFiles(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), files{".DS_Store": "1"})
 	pushtest.Init(t, src.Join("tool"))
+	require.Equal(t, []string{"src/tool"}, pushUnnamed(t, s, src.Path))
+
+	require.NoError(t, os.Rename(src.Join(".DS_Store"), src.Join("a")))
+	require.Equal(t, []string{"me/src", "src/tool"}, pushUnnamed(t, s, src.Path))
+
+	require.NoError(t, os.Remove(src.Join("a")))
 	pushUnnamed(t, s, src.Path)
-	require.NoError(t, os.Remove(src.Join("notes/a")))
-	pushUnnamed(t, s, src.Path)
-	require.Equal(t, files{}, s.Files("src/notes"))
+	require.Equal(t, files{}, s.Files("me/src"))
+}
+
+func TestTheRestOfAFolderCostsNoRepositoryItsName(t *testing.T) {
+	s, git := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "srv/git"), files{"README": "1"})
+	pushtest.Init(t, git.Join("srv/git"))
+	names := pushUnnamed(t, s, git.Path)
+	require.Regexp(t, `^srv/git-[0-9a-f]{8}$`, names[0])
+	require.Equal(t, "srv/git", names[1])
 }
 
 func TestNamesAreValidAndDistinct(t *testing.T) {

@@ -2,57 +2,99 @@ package gitpush
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 )
 
-// Unreached is a folder that the server has repositories from, and that the push of a folder above it leaves out. It may have
-// become a submodule, be ignored, or lie in a new work tree. Its readers get nothing new unasked, but the user must hear of that.
+// Unreached is a repository that came from under a path, and that the path no longer yields. Its folder may have gone, lost
+// its .git, become a submodule or be ignored. Its readers get nothing new unasked, but the user must hear of it.
 type Unreached struct {
-	Path  string
-	repos []*api.Repo
+	Path string
+	Repo api.Repo
 }
 
-// unreached returns those under the folders that were searched. It needs the server's list.
-func (s *survey) unreached(ctx context.Context, found *Found) (all []Unreached) {
-	reached := found.places()
-	var places []string
-	for _, repos := range s.localRepos {
-		if place := ParseOrigin(repos[0].Source).Place; !reached[place] {
-			places = append(places, place)
+// DiscoverFor is Discover for a push with these options, and also fills in Unreached. That takes the server's whole list,
+// which a push of git repositories alone is spared, unless it is to make them private.
+func DiscoverFor(ctx context.Context, c *client.Client, paths []string, options Options) (Found, error) {
+	found, err := Discover(ctx, paths)
+	hasPlain := slices.ContainsFunc(found.Sources, func(source *Source) bool { return !source.IsGit() })
+	if err != nil || (!hasPlain && !options.closes()) {
+		return found, err
+	}
+	err = found.findUnreached(ctx, c)
+	return found, err
+}
+
+func (f *Found) findUnreached(ctx context.Context, c *client.Client) error {
+	onServer := newPlaces(ctx, c)
+	byFolder, err := onServer()
+	if err != nil {
+		return err
+	}
+	f.onServer = onServer
+	met := f.places()
+	for _, dir := range f.searched {
+		paths := pathsUnder(dir, byFolder)
+		for _, path := range paths {
+			place := LocalPlace(path)
+			if met[place] {
+				continue
+			}
+			met[place] = true
+			for _, repo := range byFolder[FolderOf(place)] {
+				// One from another machine may be this one's under an old name, if its folder is here.
+				if repo.Origin.Place == place || isStillThere(path) {
+					f.Unreached = append(f.Unreached, Unreached{Path: path, Repo: repo})
+				}
+			}
+		}
+		for _, source := range f.Sources {
+			if source.Path == dir && !source.IsGit() && len(paths) > 0 {
+				source.IsRest = true
+			}
 		}
 	}
-	isUnreached := func(path string) bool {
-		place := LocalPlace(path)
-		return !reached[place] && s.localRepos[FolderOf(place)] != nil
+	return nil
+}
+
+// pathsUnder returns, in order, the paths under dir from which the server has repositories.
+func pathsUnder(dir string, byFolder map[string][]api.Repo) (paths []string) {
+	resolved, prefix, needsSearch := resolve(dir), prefixOf(dir), false
+	for folder, repos := range byFolder {
+		stem, isCut := stemOf(repos[0].Origin.Place)
+		isBelow := strings.HasPrefix(stem, prefix)
+		switch {
+		case isCut:
+			needsSearch = needsSearch || isBelow || strings.HasPrefix(prefix, stem)
+		case isBelow:
+			paths = append(paths, filepath.Join(dir, strings.TrimPrefix(folder, resolved)))
+		}
 	}
-	for _, path := range pathsIn(ctx, found.searched, places, isUnreached) {
-		all = append(all, Unreached{Path: path, repos: s.localRepos[FolderOf(LocalPlace(path))]})
+	// A place keeps only the start of a long path, so such a one must be found on the disk.
+	if needsSearch {
+		_ = filepath.WalkDir(resolved, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.IsDir() && path != resolved && byFolder[FolderOf(LocalPlace(path))] != nil {
+				paths = append(paths, filepath.Join(dir, strings.TrimPrefix(path, resolved)))
+			}
+			return nil
+		})
 	}
-	return all
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 func (f *Found) isUnreached(path string) bool {
 	return slices.ContainsFunc(f.Unreached, func(u Unreached) bool { return u.Path == path })
 }
 
-// MakePrivate returns the names of the repositories that were public, and are no longer. It sends no files.
-func (u Unreached) MakePrivate(ctx context.Context, c *client.Client) (names []string, failures error) {
-	id := Identity{Origin: Origin{Place: LocalPlace(u.Path)}, Holds: HoldsAt(u.Path)}
-	for _, repo := range u.repos {
-		if !repo.Public {
-			continue
-		}
-		id.Name = repo.Name
-		if _, err := id.SetPublic(ctx, c, false); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", repo.Name, err))
-		} else {
-			names = append(names, repo.Name)
-		}
-	}
-	return names, failures
+// MakePrivate changes that one setting, and sends no files.
+func (u Unreached) MakePrivate(ctx context.Context, c *client.Client) error {
+	id := Identity{Name: u.Repo.Name, Origin: api.Origin{Place: LocalPlace(u.Path)}, Holds: HoldsAt(u.Path)}
+	_, err := id.SetPublic(ctx, c, false)
+	return err
 }

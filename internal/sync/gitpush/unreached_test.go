@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestANestedRepositoryIsStillPushedOnceTheOuterOneHasAddedIt(t *testing.T) {
@@ -52,31 +51,36 @@ func TestWhatTheServerHasAndAPushLeavesOutIsNamedAndCanBeClosed(t *testing.T) {
 			inner.Commit(files{"b": "2"})
 			leaveOut(outer)
 
-			found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+			found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path}, gitpush.Options{})
 			require.NoError(t, err)
-			require.Len(t, found.Sources, 1, name)
+			require.Len(t, found.Sources, 2, name)
 			require.Equal(t, 1, strings.Count(found.Notice(t.Context()), strconv.Quote(inner.Path)), name)
 			require.Len(t, found.Unreached, 1, name)
-			closed, err := found.Unreached[0].MakePrivate(t.Context(), s.Client)
-			require.NoError(t, err)
-			require.Equal(t, []string{"o/r"}, closed)
+			require.NoError(t, found.Unreached[0].MakePrivate(t.Context(), s.Client))
 			require.False(t, s.Repo("o/r").Public)
 			require.Equal(t, files{"b": "1"}, s.Files("o/r"))
 
-			found, err = gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path, inner.Path})
+			found, err = gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path, inner.Path}, gitpush.Options{})
 			require.NoError(t, err)
 			require.Empty(t, found.Unreached, "once its path is given")
 		}
 	}
 }
 
-func TestTheClonesOfAFolderThatHasBecomeAWorkTreeAreNamed(t *testing.T) {
-	knownbug.Expect(t, "after git init in a folder of repositories, its push doesn't mention them")
-	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
-	pushtest.Init(t, src.Join("one")).Commit(files{"a": "1"})
+func TestTheClonesOfAFolderThatHasBecomeAWorkTreeAreStillReached(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/src"), nil)
+	for _, name := range []string{"gone", "ignored", "kept"} {
+		pushtest.Init(t, src.Join(name)).Commit(files{"a": "1"})
+	}
 	pushUnnamed(t, s, src.Path)
-	pushtest.Init(t, src.Path)
-	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path})
+	require.NoError(t, os.RemoveAll(src.Join("gone")))
+	pushtest.Init(t, src.Path).Write(files{".gitignore": "ignored"})
+	require.Equal(t, []string{"me/src", "src/kept"}, pushUnnamed(t, s, src.Path))
+
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path}, gitpush.Options{Public: new(false)})
 	require.NoError(t, err)
-	require.Len(t, found.Unreached, 1)
+	require.Equal(t, []gitpush.Unreached{
+		{Path: src.Join("gone"), Repo: s.Repo("src/gone")},
+		{Path: src.Join("ignored"), Repo: s.Repo("src/ignored")},
+	}, found.Unreached)
 }

@@ -140,7 +140,7 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 		had = p.before.WebURL
 	}
 	links := had
-	if had == "" || p.before.Source != "" && (IsGuess(had) || ParseOrigin(p.before.Source).Place != p.source.Origin.Place) {
+	if had == "" || p.before.Source != "" && (IsGuess(had) || p.before.Origin.Place != p.source.Origin.Place) {
 		links = p.source.webURL(ctx)
 	}
 	// The server drops the links when a push takes the repository over, even if only the source's details have changed.

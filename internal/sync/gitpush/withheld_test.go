@@ -1,6 +1,7 @@
 package gitpush_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,10 +16,13 @@ import (
 func opened(t *testing.T, paths ...string) (public []string) {
 	t.Helper()
 	s := pushtest.NewServer(t)
-	found, err := gitpush.DiscoverFor(t.Context(), s.Client, paths)
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, paths, gitpush.Options{})
 	require.NoError(t, err)
 	for _, source := range found.Sources {
 		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Public: new(true)})
+		if errors.Is(err, gitpush.ErrNoRest) {
+			continue
+		}
 		require.NoError(t, err)
 		isPublic := s.Repo(result.Repo).Public
 		require.Equal(t, isPublic, result.Withheld == "", "the reason is given")
@@ -39,10 +43,10 @@ func TestAPartOfAWorkTreeOpensNoRepositoryInIt(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(app.Join("docs"), link))
 
-	require.Equal(t, []string{"guide"}, opened(t, app.Join("docs")))
-	require.Equal(t, []string{"guide"}, opened(t, link))
-	require.Equal(t, []string{"app", "guide"}, opened(t, filepath.Dir(app.Path), app.Join("docs")))
-	require.Equal(t, []string{"guide", "theme"}, opened(t, app.Join("docs"), app.Join("docs/theme")))
+	require.Empty(t, opened(t, app.Join("docs")))
+	require.Empty(t, opened(t, link))
+	require.Equal(t, []string{"app"}, opened(t, filepath.Dir(app.Path), app.Join("docs")))
+	require.Equal(t, []string{"theme"}, opened(t, app.Join("docs"), app.Join("docs/theme")))
 }
 
 func TestWhatAGitignoreLeavesOutIsOpenedOnlyByItsPath(t *testing.T) {
@@ -57,4 +61,15 @@ func TestWhatAGitignoreLeavesOutIsOpenedOnlyByItsPath(t *testing.T) {
 		require.NoError(t, os.Symlink("private/keys", site.Join("latest")))
 		require.Equal(t, []string{"lib"}, opened(t, site.Path), rules)
 	}
+}
+
+func TestAFolderWhoseOnlyCloneHasLostItsGitFolderIsNotOpened(t *testing.T) {
+	s, repo := pushed(t)
+	require.NoError(t, os.RemoveAll(repo.Join(".git")))
+	opening := gitpush.Options{Public: new(true)}
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{filepath.Dir(repo.Path)}, opening)
+	require.NoError(t, err)
+	result, err := gitpush.Push(t.Context(), s.Client, found.Sources[0], opening)
+	require.NoError(t, err)
+	require.False(t, s.Repo(result.Repo).Public)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
@@ -141,9 +140,9 @@ func TestAChoiceUnderAnEarlierReleaseHolds(t *testing.T) {
 	w, _ := withLogin(t, true)
 	w.closeHost()
 	w.pass()
-	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
-	origin.Notes, origin.Runner = gitpush.Notes{}, ""
-	w.spur.Patch("o/r", api.RepoPatch{Public: new(true), Source: new(origin.String())})
+	origin := w.spur.Repo("o/r").Origin
+	origin.Notes, origin.Runner = api.Notes{}, ""
+	w.spur.Patch("o/r", api.RepoPatch{Public: new(true), Origin: &origin})
 	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
 	require.NoError(t, err)
 	place := strings.TrimPrefix(w.url, "http://") + "/o/r"
@@ -217,9 +216,9 @@ func TestAnOutageThatAnEarlierReleaseSawIsUndone(t *testing.T) {
 	w, _ := withLogin(t, true)
 	w.answerWith(http.NotFound)
 	require.Error(t, w.once())
-	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
-	origin.Notes = gitpush.Notes{Branch: origin.Branch}
-	w.spur.Patch("o/r", api.RepoPatch{Source: new(origin.String())})
+	origin := w.spur.Repo("o/r").Origin
+	origin.Notes = api.Notes{Branch: origin.Branch}
+	w.spur.Patch("o/r", api.RepoPatch{Origin: &origin})
 	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
 	require.NoError(t, err)
 	text, err := os.ReadFile(records[0])

@@ -20,7 +20,7 @@ import (
 // entry is a repository of the server's that may be this mirror's.
 type entry struct {
 	api.Repo
-	origin gitpush.Origin
+	origin api.Origin
 	// targets are those at its place, or at one like it.
 	targets []target
 	// record is the one that has it, or nil.
@@ -137,7 +137,7 @@ func newComparison(m *Mirror, p *plan) *comparison {
 }
 
 // placeKeys returns keys of which two origins share one if they may be the same.
-func placeKeys(origin gitpush.Origin) []string {
+func placeKeys(origin api.Origin) []string {
 	keys := []string{gitpush.Anywhere(origin.Place)}
 	if origin.HostID != "" {
 		keys = append(keys, listedKey(origin.Place, origin.HostID))
@@ -147,10 +147,10 @@ func placeKeys(origin gitpush.Origin) []string {
 
 // add keeps a repository if it may be this mirror's.
 func (c *comparison) add(repo api.Repo) {
-	e := &entry{Repo: repo, origin: gitpush.ParseOrigin(repo.Source)}
+	e := &entry{Repo: repo, origin: repo.Origin}
 	for _, key := range placeKeys(e.origin) {
 		for _, t := range c.byPlace[key] {
-			if e.origin.MayBe(t.place()) {
+			if gitpush.MayBe(e.origin, t.place()) {
 				e.targets = append(e.targets, t)
 			}
 		}
@@ -168,7 +168,7 @@ func (c *comparison) add(repo api.Repo) {
 // has reports whether a repository is that of a record with its name.
 func (c *comparison) has(r *record, e *entry) bool {
 	s := r.get()
-	if t, isListed := c.targetOf[r]; isListed && e.origin.MayBe(t.place()) {
+	if t, isListed := c.targetOf[r]; isListed && gitpush.MayBe(e.origin, t.place()) {
 		return true
 	}
 	return e.Source == "" || e.origin.IsSame(s.origin()) || e.origin.Place == s.Replaces || s.Adopt
@@ -222,7 +222,7 @@ func (c *comparison) mend(ctx context.Context, e *entry, from *source) error {
 	}
 	// The list is some moments old, and a job may have renamed or deleted it since.
 	now, err := gitpush.Lookup(ctx, c.config.Client, e.Name)
-	if err != nil || now == nil || now.Source != e.Source {
+	if err != nil || now == nil || now.Origin != e.Origin {
 		return err
 	}
 	if i := slices.IndexFunc(e.targets, wants); i >= 0 {
@@ -287,7 +287,7 @@ func (c *comparison) lineWithNewURL(e *entry) *record {
 		}
 		isRestored := s.Replaced == e.origin.Place
 		isUnknown := s.Name == "" && !gitpush.IsBlank(&e.Repo)
-		hasItsOwn := slices.ContainsFunc(c.entries, func(other *entry) bool { return other.origin.MayBe(t.place()) })
+		hasItsOwn := slices.ContainsFunc(c.entries, func(other *entry) bool { return gitpush.MayBe(other.origin, t.place()) })
 		if (isRestored || isUnknown) && !hasItsOwn {
 			return r
 		}
@@ -296,13 +296,13 @@ func (c *comparison) lineWithNewURL(e *entry) *record {
 }
 
 // mayHave reports whether a repository is the target's, if the server has none under the target's name. isOwn says that this mirror pushed it.
-func (t target) mayHave(origin gitpush.Origin, isOwn bool) bool {
+func (t target) mayHave(origin api.Origin, isOwn bool) bool {
 	s := t.record.get()
 	switch {
 	case s.Name == "" && (t.takeOver || (t.named && !isOwn)):
 		return false // The user has asked for another name.
 	case isOwn:
-		return origin.MayBe(t.place())
+		return gitpush.MayBe(origin, t.place())
 	}
 	// If this mirror has pushed the target's, this is another copy.
 	return origin.IsSame(t.place()) && !s.Pushed && (s.Name != "" || origin.Place == t.place().Place)
@@ -310,7 +310,7 @@ func (t target) mayHave(origin gitpush.Origin, isOwn bool) bool {
 
 // pointAt makes a record of the target follow a repository.
 func (m *Mirror) pointAt(t target, r *record, repo api.Repo) error {
-	origin := gitpush.ParseOrigin(repo.Source)
+	origin := repo.Origin
 	if was := r.get().Name; was != "" {
 		m.config.Log.Info("follows its new name", "repo", repo.Name, "was", was)
 	} else if t.named {
@@ -338,7 +338,7 @@ func (s *step) followRename(ctx context.Context) (*api.Repo, error) {
 			return nil, err
 		}
 		isRecorded := func(r *record) bool { return strings.EqualFold(r.get().Name, repo.Name) }
-		origin := gitpush.ParseOrigin(repo.Source)
+		origin := repo.Origin
 		if origin.IsSame(s.id.Origin) && s.mayHave(origin, s.isOwn(origin)) && !slices.ContainsFunc(s.records.all(), isRecorded) {
 			if err := s.pointAt(s.target, s.record, repo); err != nil {
 				return nil, err
@@ -370,7 +370,7 @@ func (c *comparison) noteHeld(ctx context.Context, e *entry) error {
 	}
 	origin := e.origin
 	origin.Held = s.Commit
-	return c.change(ctx, &e.Repo, e.Public, origin.String())
+	return c.change(ctx, &e.Repo, e.Public, origin)
 }
 
 // recallDeparture makes the record of a repository that a source has pushed, and no longer has.

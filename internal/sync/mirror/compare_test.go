@@ -31,9 +31,9 @@ func withTwo(t *testing.T) *world {
 // setRunner makes it look as if another machine had pushed the repositories.
 func (w *world) setRunner(runner string, names ...string) {
 	for _, name := range names {
-		origin := gitpush.ParseOrigin(w.spur.Repo(name).Source)
+		origin := w.spur.Repo(name).Origin
 		origin.Runner = runner
-		w.spur.Patch(name, api.RepoPatch{Source: new(origin.String())})
+		w.spur.Patch(name, api.RepoPatch{Origin: &origin})
 	}
 }
 
@@ -506,9 +506,9 @@ func TestADoubleThatALinkHasMadeIsKeptInStep(t *testing.T) {
 	w.config.Sources = []string{w.host.Path}
 	require.NoError(t, os.Symlink("r", w.host.Join("o/current")))
 	w.pass()
-	earlier := w.spur.Repo("o/r").Source
+	earlier := w.spur.Repo("o/r").Origin
 	w.pushByHand(repo.Path, "o/current")
-	w.spur.Patch("o/current", api.RepoPatch{Source: &earlier})
+	w.spur.Patch("o/current", api.RepoPatch{Origin: &earlier})
 	w.loseCache()
 	repo.Commit(files{"a": "2"})
 	w.syncsTo("o/r", files{"a": "2"})

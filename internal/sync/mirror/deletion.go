@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-
-	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // obeyDeletion acts on the host's word that the repository is deleted, and reports whether there is nothing to push.
@@ -60,7 +58,7 @@ func (s *step) deleteWithdrawn(ctx context.Context) error {
 	if err != nil || repo == nil {
 		return err
 	}
-	origin := gitpush.ParseOrigin(repo.Source)
+	origin := repo.Origin
 	if origin.HasOtherID(s.id.Origin) || (origin.Place != s.id.Origin.Place && (repo.Source != "" || !s.id.Adopt)) {
 		return nil
 	}

@@ -59,7 +59,7 @@ func (m *Mirror) doubtDepartures(from *source, gone []*record) error {
 // goneBySource lists the repositories that each source has had, and that none lists now.
 func (m *Mirror) goneBySource(p *plan) map[*source][]*record {
 	gone := map[*source][]*record{}
-	wanted := map[string][]gitpush.Origin{}
+	wanted := map[string][]api.Origin{}
 	if len(p.unlisted) > 0 {
 		for _, t := range p.targets {
 			name := strings.ToLower(cmp.Or(t.record.get().Name, t.name))
@@ -88,10 +88,10 @@ func (m *Mirror) goneBySource(p *plan) map[*source][]*record {
 }
 
 // isOwn reports an origin that one of this mirror's sources pushed.
-func (m *Mirror) isOwn(origin gitpush.Origin) bool { return m.sourceOf(origin) != nil }
+func (m *Mirror) isOwn(origin api.Origin) bool { return m.sourceOf(origin) != nil }
 
 // sourceOf returns the source that an origin names, or nil.
-func (m *Mirror) sourceOf(origin gitpush.Origin) *source {
+func (m *Mirror) sourceOf(origin api.Origin) *source {
 	for _, s := range m.sources {
 		if s.id == origin.Sync {
 			return s
@@ -148,7 +148,7 @@ func (m *Mirror) giveSource(ctx context.Context, r *record, repo *api.Repo) erro
 		return nil
 	}
 	s := r.get()
-	origin := gitpush.Origin{Place: cmp.Or(s.Key, "unknown"), Sync: m.sources[i].id, Runner: *m.sources[i].runner.Load()}
+	origin := api.Origin{Place: cmp.Or(s.Key, "unknown"), Sync: m.sources[i].id, Runner: *m.sources[i].runner.Load()}
 	if strings.HasPrefix(s.Key, "/") {
 		origin.Place = gitpush.LocalPlace(s.Key)
 	}
@@ -156,7 +156,7 @@ func (m *Mirror) giveSource(ctx context.Context, r *record, repo *api.Repo) erro
 	if err != nil {
 		return err
 	}
-	return m.change(ctx, repo, repo.Public, origin.String())
+	return m.change(ctx, repo, repo.Public, origin)
 }
 
 // pushed reports whether the server's repository is still the one that this mirror pushed.
@@ -164,7 +164,7 @@ func (m *Mirror) pushed(s state, repo *api.Repo) bool {
 	if repo.Source == "" {
 		return s.Adopt
 	}
-	origin := gitpush.ParseOrigin(repo.Source)
+	origin := repo.Origin
 	return m.isOwn(origin) && origin.Place == cmp.Or(s.Place, s.Replaces) && !origin.HasOtherID(s.origin())
 }
 

@@ -38,8 +38,8 @@ func (t target) created() int64 {
 func (t target) onHost() *listing { return cmp.Or(t.listed, t.alsoListed) }
 
 // listedOrigin is the origin of a target that its host has listed.
-func (t target) listedOrigin() gitpush.Origin {
-	return gitpush.Origin{Place: t.remote.key(), HostID: t.onHost().id(), Created: t.onHost().Created}
+func (t target) listedOrigin() api.Origin {
+	return api.Origin{Place: t.remote.key(), HostID: t.onHost().id(), Created: t.onHost().Created}
 }
 
 // covers reports whether the source is an organisation under whose path a place lies.
@@ -157,7 +157,7 @@ func (s *step) confirmListing(ctx context.Context) error {
 // copyListing gives the server's repository the settings that the host decides.
 func (s *step) copyListing(ctx context.Context) error {
 	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
-	if err != nil || repo == nil || !gitpush.ParseOrigin(repo.Source).HasSameID(s.id.Origin) {
+	if err != nil || repo == nil || !repo.Origin.HasSameID(s.id.Origin) {
 		return err
 	}
 	l := s.listed

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -125,7 +126,7 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 // onlySharesID reports the record of another repository, to which the host once gave the target's id.
 func (t target) onlySharesID(r *record) bool {
 	s := r.get()
-	return t.listed != nil && (s.IDReused || gitpush.CreatedApart(s.HostCreated, t.listed.Created))
+	return t.listed != nil && (s.IDReused || api.CreatedApart(s.HostCreated, t.listed.Created))
 }
 
 // addKnown adds the target once for each record that is its own, and reports whether any is.
@@ -161,7 +162,7 @@ func (p *plan) addByOtherAccount(fresh []target, records *ledger, taken map[*rec
 	for _, t := range fresh {
 		isUnlike := func(r *record) bool {
 			key := r.get().Key
-			return key == t.key() || !t.place().MayBe(gitpush.Origin{Place: key})
+			return key == t.key() || !gitpush.MayBe(t.place(), api.Origin{Place: key})
 		}
 		candidates := slices.DeleteFunc(slices.Clone(byPath[gitpush.Anywhere(t.key())]), isUnlike)
 		if !p.addKnown(t, candidates, taken) {

@@ -59,10 +59,10 @@ func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
 		return "", err
 	}
 	for _, former := range deleted {
-		if strings.EqualFold(former.Name, s.id.Name) || gitpush.ParseOrigin(former.Source).MayBe(s.id.Origin) {
+		if strings.EqualFold(former.Name, s.id.Name) || gitpush.MayBe(former.Origin, s.id.Origin) {
 			return former.Name, nil
 		}
-		if last := gitpush.LastCommit(&api.Repo{Source: former.Source, AcknowledgedCommit: former.Commit}); last != "" && s.listed == nil {
+		if last := gitpush.LastCommit(&api.Repo{Origin: former.Origin, AcknowledgedCommit: former.Commit}); last != "" && s.listed == nil {
 			names[last] = append(names[last], former.Name)
 		}
 	}
@@ -116,9 +116,9 @@ func (s *step) deletedRepos(ctx context.Context) ([]api.FormerName, error) {
 }
 
 // wasDeleted reports whether the server has had a repository from an origin, and that was deleted.
-func (m *Mirror) wasDeleted(origin gitpush.Origin) (bool, error) {
+func (m *Mirror) wasDeleted(origin api.Origin) (bool, error) {
 	all, err := (*m.deletions.Load())()
-	return slices.ContainsFunc(all, func(former api.FormerName) bool { return gitpush.ParseOrigin(former.Source).MayBe(origin) }), err
+	return slices.ContainsFunc(all, func(former api.FormerName) bool { return gitpush.MayBe(former.Origin, origin) }), err
 }
 
 func (m *Mirror) forgetDeletions() {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
-	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
@@ -73,8 +73,8 @@ type state struct {
 }
 
 // origin is what the server had after the last pass.
-func (s state) origin() gitpush.Origin {
-	return gitpush.Origin{Place: s.Place, HostID: s.HostID, Created: s.HostCreated}
+func (s state) origin() api.Origin {
+	return api.Origin{Place: s.Place, HostID: s.HostID, Created: s.HostCreated}
 }
 
 // hostNews is what webhooks and listings have said about a repository. It is saved before

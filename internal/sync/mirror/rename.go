@@ -36,7 +36,7 @@ func (m *Mirror) rename(ctx context.Context, t target) (mayPush bool, err error)
 	if err != nil {
 		return false, err
 	}
-	if repo != nil && repo.Name != name && gitpush.ParseOrigin(repo.Source).HasSameID(id.Origin) {
+	if repo != nil && repo.Name != name && repo.Origin.HasSameID(id.Origin) {
 		same, err := t.isProvedToBe(ctx, repo)
 		if err != nil {
 			return false, err
@@ -55,7 +55,7 @@ func (m *Mirror) rename(ctx context.Context, t target) (mayPush bool, err error)
 // isProvedToBe reports whether a repository that has the target's id is the same one. Their times
 // of creation decide that. Where one isn't known, the target must hold the repository's commit.
 func (t target) isProvedToBe(ctx context.Context, repo *api.Repo) (bool, error) {
-	recorded := gitpush.ParseOrigin(repo.Source)
+	recorded := repo.Origin
 	switch {
 	case recorded.Created != 0 && t.listed.Created != 0:
 		return recorded.Created == t.listed.Created, nil
@@ -107,7 +107,7 @@ func (m *Mirror) recallFormerNames(ctx context.Context, newOrgs []*source, liste
 		if err != nil {
 			return fmt.Errorf("can't look for the former names of an organisation's repositories: %w", err)
 		}
-		origin := gitpush.ParseOrigin(repo.Source)
+		origin := repo.Origin
 		if origin.HostID == "" {
 			continue
 		}
@@ -132,7 +132,7 @@ func (m *Mirror) recallFormerNames(ctx context.Context, newOrgs []*source, liste
 		if err := m.recall(t, repo); err != nil {
 			return err
 		}
-		folder := path.Dir(gitpush.ParseOrigin(repo.Source).Place)
+		folder := path.Dir(repo.Origin.Place)
 		perFolder[folder]--
 		leftBehind[folder] = perFolder[folder]
 	}
@@ -146,7 +146,7 @@ func (m *Mirror) recallFormerNames(ctx context.Context, newOrgs []*source, liste
 
 // recall makes the record that a target would have if this mirror had pushed it under its former name.
 func (m *Mirror) recall(t target, former api.Repo) error {
-	origin := gitpush.ParseOrigin(former.Source)
+	origin := former.Origin
 	r := m.records.create(t)
 	return r.update(func(s *state) {
 		s.Name, s.ListedAs, s.Place, s.Commit = former.Name, former.Name, origin.Place, former.AcknowledgedCommit

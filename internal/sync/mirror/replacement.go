@@ -27,7 +27,7 @@ func (s *step) obeyReplacement(ctx context.Context, path string, repo *api.Repo)
 		}
 		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
 		origin.Former = true
-		patch := api.RepoPatch{Public: new(false), Source: new(origin.String())}
+		patch := api.RepoPatch{Public: new(false), Origin: &origin}
 		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
 			return err
 		}
@@ -39,11 +39,11 @@ func (s *step) obeyReplacement(ctx context.Context, path string, repo *api.Repo)
 }
 
 // doubts returns the origin of a repository that came from the target's place, and whether another may have taken that since.
-func (s *step) doubts(repo *api.Repo) (origin gitpush.Origin, inDoubt bool) {
+func (s *step) doubts(repo *api.Repo) (origin api.Origin, inDoubt bool) {
 	if repo == nil || s.id.TakeOver {
 		return origin, false
 	}
-	origin = gitpush.ParseOrigin(repo.Source)
+	origin = repo.Origin
 	if repo.Source == "" && s.id.Adopt {
 		origin.Place = s.id.Origin.Place
 	}

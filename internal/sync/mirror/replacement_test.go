@@ -110,7 +110,7 @@ func TestTheHookGivesAnEmptiedRepositorysReadersToNoOther(t *testing.T) {
 	require.NoError(t, err)
 	w.spur.PushOnly = true
 	_, err = gitpush.Push(t.Context(), w.spur.Client, source, gitpush.Options{})
-	require.True(t, api.HasCode(err, api.CodeOtherSource), err)
+	require.True(t, api.HasCode(err, api.CodeHasReaders), err)
 }
 
 func TestAPrivateRepositoryThatMovesAndGrowsStaysPrivate(t *testing.T) {
@@ -231,9 +231,9 @@ func (w *world) forgetSources() {
 
 // forgetNotes leaves what a release did that kept no notes.
 func (w *world) forgetNotes() {
-	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
-	origin.Notes, origin.Runner = gitpush.Notes{}, ""
-	w.spur.Patch("o/r", api.RepoPatch{Source: new(origin.String())})
+	origin := w.spur.Repo("o/r").Origin
+	origin.Notes, origin.Runner = api.Notes{}, ""
+	w.spur.Patch("o/r", api.RepoPatch{Origin: &origin})
 }
 
 func TestAnUpgradeGivesANewRepositoryNoReaders(t *testing.T) {

@@ -100,7 +100,7 @@ func (s *step) returnToPathName(ctx context.Context) (*api.Repo, error) {
 		return nil, nil
 	}
 	repo, err := gitpush.Lookup(ctx, s.config.Client, s.pathName)
-	if err != nil || (repo != nil && gitpush.ParseOrigin(repo.Source).Place != s.id.Origin.Place) {
+	if err != nil || (repo != nil && repo.Origin.Place != s.id.Origin.Place) {
 		return nil, err
 	}
 	s.id.Name = s.pathName
@@ -168,7 +168,7 @@ func (s *step) push(ctx context.Context, path string) (result gitpush.Result, er
 	if gitpush.CommitOf(repo) != s.base {
 		return result, gitpush.ErrMoved
 	}
-	if repo != nil && repo.Public && gitpush.ParseOrigin(repo.Source).Closed == 0 && s.undecided != nil {
+	if repo != nil && repo.Public && repo.Origin.Closed == 0 && s.undecided != nil {
 		return result, s.undecided
 	}
 	if err := s.obeyReplacement(ctx, path, repo); err != nil {
@@ -180,9 +180,11 @@ func (s *step) push(ctx context.Context, path string) (result gitpush.Result, er
 	}
 	local.Identity, local.WebURL, local.Branch = s.id, s.webURL(), s.branch
 	if !public {
-		local.Origin.Notes, _ = s.record.get().notes(gitpush.Notes{}, s.epoch.Load()) // They count only if the push creates it.
+		local.Origin.Notes, _ = s.record.get().notes(api.Notes{}, s.epoch.Load()) // They count only if the push creates it.
 	}
-	result, err = gitpush.Push(ctx, s.config.Client, local, gitpush.Options{Base: &s.base, Wait: s.config.Wait, CreatePublic: public})
+	// A URL names its repository. A folder has been asked for proof only if the repository was shared just now.
+	vouched := s.path == "" || gitpush.IsShared(repo)
+	result, err = gitpush.Push(ctx, s.config.Client, local, gitpush.Options{Base: &s.base, Vouched: vouched, Wait: s.config.Wait, CreatePublic: public})
 	if err != nil {
 		return result, err
 	}
@@ -193,7 +195,7 @@ func (s *step) push(ctx context.Context, path string) (result gitpush.Result, er
 		s.from.mayTakeOver.Store(false)
 	}
 	err = s.remember(ctx, path, result)
-	if err == nil && (repo == nil || repo.Source != result.Origin.String()) {
+	if err == nil && (repo == nil || repo.Origin != result.Origin) {
 		// Only now can it take notes.
 		_, err = s.followVisibility(ctx, s.record, s.identity())
 	}

@@ -91,14 +91,14 @@ func (t target) holds() gitpush.Witness {
 }
 
 // place is what the server's source has of the target itself.
-func (t target) place() gitpush.Origin {
+func (t target) place() api.Origin {
 	switch {
 	case t.onHost() != nil:
 		return t.listedOrigin()
 	case t.localPath() != "":
-		return gitpush.Origin{Place: gitpush.LocalPlace(t.localPath())}
+		return api.Origin{Place: gitpush.LocalPlace(t.localPath())}
 	}
-	return gitpush.Origin{Place: t.remote.key()}
+	return api.Origin{Place: t.remote.key()}
 }
 
 // identity says which repository on the server is the target's.

@@ -55,7 +55,7 @@ func (n *hostNews) noteVisibility(private bool) {
 }
 
 // notes returns what the server's notes should become at an epoch, and whether the repository must be private with them.
-func (s state) notes(has gitpush.Notes, epoch int64) (notes gitpush.Notes, private bool) {
+func (s state) notes(has api.Notes, epoch int64) (notes api.Notes, private bool) {
 	// The backup may be from before the repository opened and closed again. Only a record that knows of a closing can tell.
 	if epoch-has.Epoch >= wire.GenerationGap {
 		has.Epoch = 0
@@ -105,12 +105,12 @@ func (m *Mirror) followVisibility(ctx context.Context, r *record, id gitpush.Ide
 
 // putRight changes repo, here and on the server.
 func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, repo *api.Repo) error {
-	known, origin := r.get(), gitpush.ParseOrigin(repo.Source)
+	known, origin := r.get(), repo.Origin
 	if !origin.IsSame(id.Origin) || origin.Former {
 		// The notes are of another source. If the push is going to take the repository, it can only be made private.
 		isClosed := known.isClosed() || known.Host.Private || known.Host.MakePrivate
 		if isClosed && repo.Public && id.Check(ctx, m.config.Client, repo) == nil {
-			return m.change(ctx, repo, false, repo.Source)
+			return m.change(ctx, repo, false, repo.Origin)
 		}
 		return nil
 	}
@@ -122,12 +122,12 @@ func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, r
 	}
 	var private bool
 	origin.Notes, private = known.notes(origin.Notes, m.epoch.Load())
-	if repo.Public && !private && origin.String() != repo.Source && (known.Closed.Unnoted || known.Host.Closed.Unnoted) {
+	if repo.Public && !private && origin != repo.Origin && (known.Closed.Unnoted || known.Host.Closed.Unnoted) {
 		m.config.Log.Warn("stays public, as an earlier release left it, though it is closed on its host", "repo", repo.Name)
 	}
 	// An earlier release hid it for an outage. The note that it now gets is no change of its settings.
 	notesOutage := known.Closed.Since == 0 && known.HiddenVersion == repo.Version && origin.Private == 0
-	if err := m.change(ctx, repo, repo.Public && !private, origin.String()); err != nil {
+	if err := m.change(ctx, repo, repo.Public && !private, origin); err != nil {
 		return err
 	}
 	return r.update(func(s *state) {
@@ -141,18 +141,19 @@ func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, r
 }
 
 // change gives repo these settings, unless it has them.
-func (m *Mirror) change(ctx context.Context, repo *api.Repo, public bool, source string) error {
-	if public == repo.Public && source == repo.Source {
+func (m *Mirror) change(ctx context.Context, repo *api.Repo, public bool, origin api.Origin) error {
+	if public == repo.Public && origin == repo.Origin {
 		return nil
 	}
-	change, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: &public, Source: &source})
+	change, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: &public, Origin: &origin})
 	if err != nil {
 		return err
 	}
 	if repo.Public && !public {
 		m.config.Log.Warn("private, as it is closed on its host; 'spur repo set --public' opens it all the same", "repo", repo.Name)
 	}
-	repo.Public, repo.Source, repo.Version = public, source, change.Version
+	repo.Public, repo.Version = public, change.Version
+	repo.Source, repo.Origin = origin.Place, origin
 	return nil
 }
 
@@ -236,9 +237,9 @@ func (m *Mirror) endOutage(ctx context.Context, r *record, id gitpush.Identity, 
 	}
 	isOpen := known.Access == forge.Anyone && !known.Host.Private
 	if repo != nil && isOpen && fetched == repo.AcknowledgedCommit && repo.Version == known.HiddenVersion {
-		origin := gitpush.ParseOrigin(repo.Source)
+		origin := repo.Origin
 		origin.Closed = 0
-		if err := m.change(ctx, repo, true, origin.String()); err != nil {
+		if err := m.change(ctx, repo, true, origin); err != nil {
 			return err
 		}
 		m.config.Log.Info("public again, as its remote is back unchanged", "repo", repo.Name)
@@ -305,7 +306,7 @@ func (m *Mirror) hide(ctx context.Context, r *record) error {
 		return nil
 	}
 	repo, err := gitpush.Lookup(ctx, m.config.Client, s.Name)
-	if err != nil || repo == nil || !repo.Public || !gitpush.ParseOrigin(repo.Source).HasSameID(s.origin()) {
+	if err != nil || repo == nil || !repo.Public || !repo.Origin.HasSameID(s.origin()) {
 		return err
 	}
 	if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: new(false)}); err != nil {

@@ -81,7 +81,6 @@ func NewServer(t testing.TB) *Server {
 	}))
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
-	mux.Handle("GET /api/v1/file", s.handle(s.file))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			// Until it has sent everything, the client reads the very files that BeforePush may change.
@@ -239,7 +238,7 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 		}
 		delete(s.repos, name)
 		return api.Deletion{Deleted: name}, nil
-	case body.Decode(&current.Repo) != nil:
+	case current.change(body) != nil:
 		return nil, errInvalid
 	default:
 		current.Version = s.nextVersion()
@@ -259,9 +258,26 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 	return shown, nil
 }
 
+// change applies the settings that a body has.
+func (r *repo) change(body *json.Decoder) error {
+	given := struct {
+		*api.Repo
+		Source *string     `json:"source"`
+		Origin *api.Origin `json:"origin"`
+	}{Repo: &r.Repo}
+	err := body.Decode(&given)
+	switch {
+	case given.Origin != nil:
+		r.Source, r.Origin = given.Origin.Place, *given.Origin
+	case given.Source != nil && *given.Source != r.Source:
+		r.Source, r.Origin = *given.Source, api.Origin{Place: *given.Source}
+	}
+	return err
+}
+
 func (s *Server) keepFormerName(name string, r *repo, deleted bool) {
 	if r.Source != "" {
-		s.former = append(s.former, formerName{api.FormerName{Name: name, Source: r.Source, Commit: r.AcknowledgedCommit, Deleted: deleted}, r.id})
+		s.former = append(s.former, formerName{api.FormerName{Name: name, Source: r.Source, Origin: r.Origin, Commit: r.AcknowledgedCommit, Deleted: deleted}, r.id})
 	}
 }
 
@@ -304,19 +320,6 @@ func (s *Server) nextVersion() string {
 	return strconv.Itoa(s.versions)
 }
 
-// file answers as a server whose shards are down, and which therefore gives no text.
-func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
-	current := cmp.Or(s.repos[r.FormValue("repo")], &repo{})
-	content, exists := current.files[r.FormValue("path")]
-	switch wanted := r.FormValue("blob"); {
-	case !exists || current.IndexedCommit == "":
-		return nil, errNotFound
-	case wanted != "" && wanted != idOf(content):
-		return nil, &api.Error{Code: api.CodeSnapshotExpired, Message: "another blob"}
-	}
-	return nil, &api.Error{Code: api.CodeUnavailable, Message: "its shard is missing"}
-}
-
 // blobs returns every content that some repository holds, by id.
 func (s *Server) blobs() map[string]string {
 	all := map[string]string{}
@@ -352,14 +355,17 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 		return nil, errInvalid
 	}
 	next := *cmp.Or(s.repos[header.Repo], s.newRepo(header.Repo))
-	if header.Source != "" && header.Source != next.Source {
+	if header.Guess && (next.Public || len(next.Readers) > 0) {
+		return nil, &api.Error{Code: api.CodeHasReaders, Message: "has readers"}
+	}
+	if origin := header.Origin; origin != nil && origin.Place != "" && *origin != next.Origin {
 		if next.Source != "" && !header.TakeOver {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 		}
-		if next.Source != "" {
+		if next.Source != "" && next.Source != origin.Place {
 			next.WebURL = ""
 		}
-		next.Source = header.Source
+		next.Source, next.Origin = origin.Place, *origin
 	}
 	if header.Base != nil && *header.Base != next.AcknowledgedCommit {
 		return nil, &api.Error{Code: api.CodeBaseMismatch, Message: "wrong base"}

@@ -21,6 +21,7 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, setPublic("five/r"))
 	h.publish(h.push("five/r", "c1", 0))
+	h.write(&wire.Batch{}, setOrigin("five/r", everyDetail))
 	h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "five", Failing: []*wire.SyncFailure{{Name: "five/r", Error: "down"}}}, "five/r"))
 }
 

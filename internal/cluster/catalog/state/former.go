@@ -17,7 +17,7 @@ func (t *txn) keepFormerName(repo *wire.Repo, deleted bool) {
 	if repo.Source == "" || !t.since(4) {
 		return
 	}
-	former := &wire.FormerName{Name: repo.Name, Source: repo.Source, Commit: repo.Acknowledged.GetId(), Repo: repo.Id, Deleted: deleted}
+	former := &wire.FormerName{Name: repo.Name, Source: repo.Source, Origin: repo.Origin, Commit: repo.Acknowledged.GetId(), Repo: repo.Id, Deleted: deleted}
 	t.put(formerNamesOf(repo.Name).id(repo.Id), former)
 }
 

@@ -169,7 +169,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 			return errChangedMeanwhile(c.Name)
 		}
 	}
-	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
+	if err := cmp.Or(CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -183,10 +183,11 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	if t.since(2) {
 		repo.Pushed = t.meta.Epoch
 		if t.since(3) {
-			unlinkOldSource(repo, c.Source)
+			unlinkOldSource(repo, c)
 		}
-		if last == nil && repo.Version == 0 || changesSource(repo, c.Source) {
-			repo.Source, repo.Version = c.Source, t.version()
+		if last == nil && repo.Version == 0 || changesSource(repo, c) {
+			takeSource(repo, c)
+			repo.Version = t.version()
 		}
 	}
 	touched.Or(t.shardsToKeep(repo, c))
@@ -231,12 +232,13 @@ func isAcknowledged(repo *wire.Repo, commit *wire.Commit) bool {
 // acceptRepeat takes a push of the last acknowledged commit. It may change the source, and nothing else that a caller sees.
 func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
 	if t.since(4) {
-		if err := CheckSource(repo, c.Source, c.TakeOver); err != nil {
+		if err := CheckSource(repo, c); err != nil {
 			return err
 		}
-		if changesSource(repo, c.Source) {
-			unlinkOldSource(repo, c.Source)
-			repo.Source, repo.Version = c.Source, t.version()
+		if changesSource(repo, c) {
+			unlinkOldSource(repo, c)
+			takeSource(repo, c)
+			repo.Version = t.version()
 			result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
 		}
 		// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers
@@ -250,32 +252,6 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 	}
 	result.Repo, result.PushNumber = repo.Id, repo.Acknowledged.Number
 	return nil
-}
-
-// changesSource reports whether a push from a source would give the repository that source.
-func changesSource(repo *wire.Repo, source string) bool {
-	return source != "" && source != repo.GetSource()
-}
-
-// replacesSource reports whether a push from a source would take the repository from another. repo may be nil.
-func replacesSource(repo *wire.Repo, source string) bool {
-	return changesSource(repo, source) && repo.GetSource() != ""
-}
-
-// unlinkOldSource drops the links of a repository that is about to take another source, since they lead to the old one's files.
-func unlinkOldSource(repo *wire.Repo, source string) {
-	if replacesSource(repo, source) {
-		repo.WebUrl = ""
-	}
-}
-
-// CheckSource refuses a push from one source to a repository that comes from another. repo may be nil.
-func CheckSource(repo *wire.Repo, source string, takeOver bool) *api.Error {
-	if !replacesSource(repo, source) || takeOver {
-		return nil
-	}
-	return api.Errorf(api.CodeOtherSource, "Push to another name, or set take_over to replace that repository and give this one its readers.",
-		"%s comes from %q, not from %q", repo.Name, repo.Source, source)
 }
 
 // checkDependencies refuses a push that depends on something that may have been collected. The last commit's runs are held.

@@ -127,13 +127,15 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	assign(&repo.Fork, c.Fork)
 	assign(&repo.Archived, c.Archived)
 	if c.UnlinkOldSource {
-		unlinkOldSource(repo, c.GetSource())
+		unlinkOldSource(repo, c)
 		// Clearing the source counts too, or the next one would keep the links.
 		if clears := c.Source != nil && *c.Source == "" && repo.Source != ""; clears && t.since(4) {
 			repo.WebUrl = ""
 		}
 	}
-	assign(&repo.Source, c.Source)
+	if c.Source != nil {
+		takeSource(repo, c)
+	}
 	assign(&repo.WebUrl, c.WebUrl)
 	t.setWord(repo, t.wordOf(repo))
 	t.putRepo(repo)

@@ -90,7 +90,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 	if repo == nil {
 		return false
 	}
-	moves := c.NewName != nil || c.Source != nil && *c.Source != repo.Source
+	moves := c.NewName != nil || c.Source != nil && (*c.Source != repo.Source || changesSource(repo, c))
 	return addsReaders(repo, c) || moves && t.since(4)
 }
 
@@ -99,7 +99,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 func (t *txn) wouldChange(c *wire.Accept) bool {
 	repo := t.repoNamed(c.Name)
 	if c.Repeat || !followsLast(c, repo.GetAcknowledged()) {
-		return isAcknowledged(repo, c.Commit) && changesSource(repo, c.Source)
+		return isAcknowledged(repo, c.Commit) && changesSource(repo, c)
 	}
 	return true
 }

@@ -25,7 +25,7 @@ func newPlaces(ctx context.Context, c *client.Client) places {
 			if err != nil {
 				return nil, err
 			}
-			if folder := FolderOf(ParseOrigin(repo.Source).Place); folder != "" {
+			if folder := FolderOf(repo.Origin.Place); folder != "" {
 				byFolder[folder] = append(byFolder[folder], repo)
 			}
 		}
@@ -49,7 +49,7 @@ func (p *pusher) locate(ctx context.Context) error {
 	atSamePath := byFolder[FolderOf(p.source.Origin.Place)]
 	var own []api.Repo
 	for _, repo := range atSamePath {
-		if ParseOrigin(repo.Source).Place == p.source.Origin.Place {
+		if repo.Origin.Place == p.source.Origin.Place {
 			own = append(own, repo)
 		}
 	}
@@ -68,19 +68,15 @@ func (p *pusher) locate(ctx context.Context) error {
 func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 	for _, repo := range repos {
 		if !IsBlank(&repo) && p.source.Holds(ctx, p.client, &repo) {
-			hint := "Give that name, or a new one, with --repo."
-			if p.source.isDivided {
-				hint = dividedHint
-			}
-			return api.Errorf(api.CodeOtherSource, hint,
-				"%s may be the source of %s, which came from %s", p.source.Path, repo.Name, ParseOrigin(repo.Source).Place)
+			return api.Errorf(api.CodeOtherSource, "Give that name, or a new one, with --repo.",
+				"%s may be the source of %s, which came from %s", p.source.Path, repo.Name, repo.Origin.Place)
 		}
 	}
 	return nil
 }
 
 // takeName is given the repositories that came from the source's place. No one has given their names
-// for this push, and something else may have taken the place, so the source must prove that it is still the same.
+// for this push, and something else may have taken the place, so a git repository must hold the commit.
 func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 	if len(own) == 0 {
 		return nil
@@ -95,9 +91,6 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 	repo := &own[0]
 	if !isUnused(repo) && !p.source.Holds(ctx, p.client, repo) {
 		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
-		if p.source.isDivided {
-			hint = dividedHint
-		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}
 	p.source.Name = repo.Name
@@ -146,7 +139,7 @@ func (p *pusher) renamedTo(ctx context.Context, former api.FormerName) (*api.Rep
 		return nil, nil
 	}
 	if former.CurrentName == "" {
-		if !p.source.isSourceOf(ctx, p.client, &api.Repo{Name: former.Name, Source: former.Source, AcknowledgedCommit: former.Commit}) {
+		if !p.source.isSourceOf(ctx, p.client, &api.Repo{Name: former.Name, Source: former.Source, Origin: former.Origin, AcknowledgedCommit: former.Commit}) {
 			return nil, nil
 		}
 		return nil, api.Errorf(api.CodeForbidden, "Use a token that can push to its new owner as well as to the old one, or give its new name with --repo.",

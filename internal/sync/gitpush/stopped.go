@@ -1,0 +1,49 @@
+package gitpush
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// followerSync is the name under which Follow reports the repositories that it may no longer push to.
+const followerSync = "up"
+
+// reportStopped has answers call a repository stale for as long as its pushes are refused as guesses.
+// It writes only when those change. If that fails, the next look tries again.
+func (f *follower) reportStopped(ctx context.Context) {
+	const atOnce = 0.001
+	report := api.SyncReport{Source: "the paths of spur up", StaleAfterSeconds: atOnce}
+	for _, path := range slices.Sorted(maps.Keys(f.known)) {
+		state := f.known[path]
+		if state.stoppedAt.IsZero() || len(report.Add) == api.MaxSyncList/2 {
+			continue
+		}
+		report.Add = append(report.Add, state.source.Name)
+		report.Failing = append(report.Failing, api.SyncFailure{
+			Repo: state.source.Name, LastChecked: state.stoppedAt,
+			Error: "its folder has changed, and others can read it, so it needs 'spur push --repo'",
+		})
+	}
+	slices.Sort(report.Add)
+	report.Add = slices.Compact(report.Add)
+	if slices.Equal(report.Add, f.reported) {
+		return
+	}
+	report.Remove = slices.DeleteFunc(slices.Clone(f.reported), func(name string) bool { return slices.Contains(report.Add, name) })
+	if err := f.Client.ReportSync(ctx, followerSync, report); err == nil {
+		f.reported = report.Add
+	}
+}
+
+// ForgetStopped withdraws an earlier Follow's report, when no Follow will keep it true. If that fails, the next start tries again.
+func ForgetStopped(ctx context.Context, c *client.Client) {
+	for sync, err := range c.Syncs(ctx) {
+		if err == nil && sync.Name == followerSync {
+			_ = c.RetireSync(ctx, sync.Name)
+		}
+	}
+}
