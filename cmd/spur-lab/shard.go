@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"time"
@@ -32,15 +34,21 @@ type shardContent struct {
 	dir         string
 	generatedMB int64
 	concurrency int
+	forks       int
+	deadPercent float64
+	closed      []string
 }
 
-func (c *shardContent) add(cmd *cobra.Command) {
+func (c *shardContent) add(cmd *cobra.Command, deadPercent float64) {
 	c.addFlags(cmd)
 	c.addFlag(cmd)
 	cmd.Args = cobra.NoArgs
 	cmd.Flags().StringVar(&c.dir, "repos", "", "the `folder` of git repositories, at OWNER/NAME, that the shard holds")
 	cmd.Flags().Int64Var(&c.generatedMB, "generated-mb", 0, "or so many `MB` of generated text")
 	cmd.Flags().IntVar(&c.concurrency, "concurrency", min(8, runtime.GOMAXPROCS(0)), "repositories to read at once; each is held in memory")
+	cmd.Flags().IntVar(&c.forks, "forks", 4, "forks of each public repository")
+	cmd.Flags().Float64Var(&c.deadPercent, "dead", deadPercent, "age the shard by pushes, until they have deleted or rewritten this `percentage` of its files")
+	cmd.Flags().StringSliceVar(&c.closed, "turned-private", nil, "`repositories` that turn private after they are loaded, with their forks")
 	cmd.MarkFlagsOneRequired("repos", "generated-mb")
 	cmd.MarkFlagsMutuallyExclusive("repos", "generated-mb")
 }
@@ -57,24 +65,33 @@ func (c *shardContent) reposOf(dir string, seed uint64, megabytes int64) ([]ones
 	return oneshard.GeneratedRepos(model, seed, megabytes*1e6)
 }
 
-func (c *shardContent) held() ([]oneshard.Repo, error) { return c.reposOf(c.dir, 1, c.generatedMB) }
+// load brings the cluster to the state that the flags describe.
+func (c *shardContent) load(ctx context.Context, cluster *load.Cluster) (host oneshard.Host, err error) {
+	if !(c.deadPercent >= 0 && c.deadPercent <= 100) || c.forks < 0 {
+		return host, errors.New("--dead must be from 0 to 100, and --forks can't be negative")
+	}
+	host = oneshard.Host{Forks: c.forks, DeadPerMille: int(math.Round(c.deadPercent * 10)), Closed: c.closed}
+	host.Sources, err = c.reposOf(c.dir, 1, c.generatedMB)
+	if err != nil {
+		return host, err
+	}
+	return host, host.Load(ctx, cluster, c.concurrency)
+}
 
 func shardLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "load", Short: "Push the content and its forks to a cluster of one shard, and wait for its merges"}
 	var content shardContent
-	content.add(cmd)
-	forks := cmd.Flags().Int("forks", 4, "forks of each repository")
+	content.add(cmd, 0)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cluster, err := content.connect(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer cluster.Close()
-		repos, err := content.held()
-		if err != nil {
+		if _, err := content.load(cmd.Context(), cluster); err != nil {
 			return err
 		}
-		status, err := oneshard.Load(cmd.Context(), cluster, repos, *forks, content.concurrency)
+		status, err := cluster.Settle(cmd.Context(), true)
 		if err != nil {
 			return err
 		}
@@ -85,11 +102,11 @@ func shardLoadCommand() *cobra.Command {
 }
 
 func shardRunCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "run", Short: "Search the replica open loop, beside its share of pushes, and check the answers"}
+	cmd := &cobra.Command{Use: "run", Short: "Age the replica, search it open loop as signed-in users beside its share of pushes, and check the answers"}
 	var content shardContent
 	var run oneshard.Run
 	var steps shardSteps
-	content.add(cmd)
+	content.add(cmd, 3)
 	flags := cmd.Flags()
 	terms := flags.String("terms", "", "a `folder` of other git repositories, to draw terms from (default: other generated text)")
 	secretFile := flags.String("secret-file", "", "`file` with the cluster secret")
@@ -135,11 +152,11 @@ func shardRunCommand() *cobra.Command {
 		if run.Texts, err = oneshard.Texts(ctx, others); err != nil {
 			return err
 		}
-		repos, err := content.held()
+		host, err := content.load(ctx, run.Cluster)
 		if err != nil {
 			return err
 		}
-		return steps.play(cmd, run, oneshard.Judge{Repos: repos, Concurrency: content.concurrency})
+		return steps.play(cmd, run, oneshard.Judge{Host: host, Concurrency: content.concurrency})
 	}
 	return cmd
 }
@@ -181,7 +198,7 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 	if err := writeJSON(s.out, result.Answers); err != nil || !s.check {
 		return err
 	}
-	wrong, err := judge.Check(cmd.Context(), run.Truth, result.Answers)
+	wrong, err := judge.Check(cmd.Context(), run.Truth, result)
 	if err != nil {
 		return err
 	}

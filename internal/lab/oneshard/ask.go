@@ -21,8 +21,6 @@ const (
 	clusterShards, clusterCores = 2000, 4000
 	// sampleShards are asked first, for most regexes.
 	sampleShards = 36
-	// callers take turns, so that the shard's queue treats them as it would a crowd.
-	callers = 1000
 	// inlineHits is what a gateway asks of a large cluster.
 	inlineHits = 2
 	timeout    = api.DefaultTimeoutMS * time.Millisecond
@@ -61,21 +59,17 @@ type Replica struct {
 // ask runs the number-th query, and returns how long the catalog took.
 func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside time.Duration, err error) {
 	began := time.Now()
-	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}, Query: answer.String()})
+	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: answer.User}, Query: answer.String()})
 	if err != nil {
 		return 0, err
 	}
 	aside = time.Since(began)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	begin.View.User = uint64(1000 + number%callers)
-	req := &wire.SearchRequest{
-		View: begin.View, Shards: []uint32{0}, Limit: fanout.Quota(api.DefaultLimit+1, 1, clusterShards), Inline: inlineHits,
-		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
-		BudgetUs: uint64(cost.Allowance.Microseconds()), BudgetMs: uint32(timeout.Milliseconds() * 2 / 3), CountOversized: true,
-	}
+	req := firstRound(begin.View)
+	req.BudgetMs = uint32(timeout.Milliseconds() * 2 / 3)
 	if inSample := number%(clusterShards/sampleShards) == 0; !inSample {
-		req.Until = r.CutOffs[req.View.Query]
+		req.Until = r.CutOffs[answer.key()]
 	}
 	hits, err := r.search(ctx, req, answer)
 	if err != nil {
@@ -90,6 +84,15 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 		_, err = r.Shard.Fetch(ctx, &wire.FetchRequest{View: req.View, Detail: req.Detail, Wants: []*wire.Want{{Blob: hits[0].Blob()}}})
 	}
 	return aside, err
+}
+
+// firstRound returns what a gateway first asks of each shard of a large cluster.
+func firstRound(view *wire.View) *wire.SearchRequest {
+	return &wire.SearchRequest{
+		View: view, Shards: []uint32{0}, Limit: fanout.Quota(api.DefaultLimit+1, 1, clusterShards), Inline: inlineHits,
+		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
+		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true,
+	}
 }
 
 // cutOff supposes that each shard of the sample has as many hits at the first one's rank, and none better. Ids are
@@ -117,7 +120,7 @@ func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
 	cutOffs := map[string][]byte{}
 	for _, answer := range earlier {
 		if literalsToo || answer.Terms[0].Regex {
-			cutOffs[answer.String()] = answer.CutOff
+			cutOffs[answer.key()] = answer.CutOff
 		}
 	}
 	return cutOffs
@@ -136,7 +139,7 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 		work.Add(resp.Work)
 		answer.VerifiedBytes = work.VerifiedBytes
 		reached, stopped := resp.Covered, resp.OutOfBudget
-		if !stopped || len(resp.Hits) > 0 || len(r.Truth[req.View.Query]) > 0 {
+		if !stopped || len(resp.Hits) > 0 || len(r.Truth[answer.key()]) > 0 {
 			answer.Whole = !stopped && len(resp.Covered) == 0 && len(req.Until) == 0
 			return resp.Hits, nil
 		}

@@ -11,6 +11,8 @@ import (
 // Query is patterns that a file must all match, in its content or its path, and perhaps a filter.
 type Query struct {
 	Class string
+	// User is who asks. Without one, the caller has no token.
+	User  string
 	Terms []queries.Query
 	// At most one of these is set.
 	Language, Extension string
@@ -34,6 +36,9 @@ func (q Query) String() string {
 	}
 	return strings.Join(parts, " ")
 }
+
+// key tells apart queries that may have different answers.
+func (q Query) key() string { return q.User + ": " + q.String() }
 
 // style is a way of typing a query that package queries lacks. It makes the terms from a match of its pattern.
 type style struct {
@@ -67,7 +72,7 @@ var (
 )
 
 // Draw returns n ordinary queries. Only common words repeat. A fifth are in the styles above, and the rest in
-// the classes of package queries. A quarter of all have a filter.
+// the classes of package queries. A quarter of all have a filter. One in 100 is the large reader's, and the rest are members'.
 func Draw(seed uint64, texts queries.Source, n int) ([]Query, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	sampler, err := queries.NewSampler(random, texts)
@@ -77,6 +82,10 @@ func Draw(seed uint64, texts queries.Source, n int) ([]Query, error) {
 	list, seen := make([]Query, 0, n), map[string]bool{}
 	for len(list) < n {
 		q := drawTerms(random, sampler, texts)
+		q.User = member(random.Uint64())
+		if random.IntN(100) == 0 {
+			q.User = LargeReader
+		}
 		switch random.IntN(8) {
 		case 0:
 			q.Language = pick(random, languages)

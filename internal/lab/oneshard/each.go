@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// AskEach sends queries one at a time, and prints what became of each. Metrics is the URL of the shard process's metrics.
+// AskEach sends a member's queries one at a time, and prints what became of each. Metrics is the URL of the shard process's metrics.
 //
 // It counts refusals in two ways. The first supposes that all shards are copies of this one, so that
 // none has a hit within its allowance unless this one does. The second takes this one as a sample of them.
@@ -25,7 +25,7 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []string, w i
 	var failed []string
 	fmt.Fprintln(w, "ms\tverified KB\thits\tfailure\tquery")
 	for i, text := range list {
-		answer, began := Answer{Query: Query{Text: text}}, time.Now()
+		answer, began := Answer{Query: Query{Text: text, User: member(0)}}, time.Now()
 		aside, err := r.ask(ctx, i, &answer)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -64,7 +64,7 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []string, w i
 // the page is known to be within the limit or beyond it, or the shard has no more candidates.
 func (r Replica) askAsSample(ctx context.Context, text string) (cost.Progress, error) {
 	progress := cost.Progress{Asked: 1, Shards: clusterShards, Wanted: api.DefaultLimit + 1}
-	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}, Query: text})
+	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: member(0)}, Query: text})
 	if err != nil {
 		return progress, err
 	}

@@ -19,7 +19,7 @@ import (
 // enoughMatches is more than a shard of 2,000 is ever asked for.
 const enoughMatches = 8
 
-// Truth has, for each query's text, the blobs that match it, each with a place. It stops at about enoughMatches.
+// Truth has, for each query and user, the blobs that match it, each with a place. It stops at about enoughMatches.
 type Truth map[string]map[string]string
 
 // trial is a query that is being tried on files.
@@ -54,13 +54,13 @@ func (t *trial) try(f *file) {
 
 // Judge reads a shard's content from its source.
 type Judge struct {
-	Repos       []Repo
+	Host
 	Concurrency int
 }
 
-func (j Judge) eachFile(ctx context.Context, read func(repo, path string, content []byte)) error {
-	return load.Each(ctx, j.Concurrency, slices.Values(j.Repos), func(ctx context.Context, repo Repo) error {
-		return repo.Each(ctx, func(path string, content []byte) { read(repo.Name, path, content) })
+func (j Judge) readAll(ctx context.Context, read func(hostedFile)) error {
+	return load.Each(ctx, j.Concurrency, slices.Values(j.Sources), func(ctx context.Context, source Repo) error {
+		return j.eachFile(ctx, source, read)
 	})
 }
 
@@ -71,11 +71,11 @@ func (j Judge) Survey(ctx context.Context, texts queries.Source, list []Query, t
 	var always []*trial
 	byNeedle := map[int][]*trial{}
 	for _, q := range list {
-		if truth[q.String()] != nil {
+		if truth[q.key()] != nil {
 			continue
 		}
 		t := newTrial(q)
-		truth[q.String()] = t.matches
+		truth[q.key()] = t.matches
 		for i, term := range q.Terms {
 			t.groups[i] = needles.addRequired(term)
 		}
@@ -90,8 +90,8 @@ func (j Judge) Survey(ctx context.Context, texts queries.Source, list []Query, t
 	if len(always)+len(byNeedle) == 0 {
 		return nil
 	}
-	return j.eachFile(ctx, func(repo, path string, content []byte) {
-		f := newFile(repo, path, content)
+	return j.readAll(ctx, func(hosted hostedFile) {
+		f := newFile(hosted)
 		needles.find(f.folded, f.needles)
 		for _, t := range always {
 			t.try(f)
@@ -104,9 +104,10 @@ func (j Judge) Survey(ctx context.Context, texts queries.Source, list []Query, t
 	})
 }
 
-// Check returns a line for each wrong answer: one with a file that doesn't match, or a whole one that
-// lacks a file. It doesn't judge order or lines.
-func (j Judge) Check(ctx context.Context, truth Truth, answers []Answer) (wrong []string, err error) {
+// Check returns a line for each wrong answer: one with a file that doesn't match, is gone or is another's, or a whole one that
+// lacks a file. It doesn't judge order or lines, nor when a file that was pushed during the run was there.
+func (j Judge) Check(ctx context.Context, truth Truth, result *Result) (wrong []string, err error) {
+	answers := result.Answers
 	trials, byBlob := make([]*trial, len(answers)), map[string][]*trial{}
 	for i, answer := range answers {
 		trials[i] = newTrial(answer.Query)
@@ -114,17 +115,21 @@ func (j Judge) Check(ctx context.Context, truth Truth, answers []Answer) (wrong 
 			byBlob[blob] = append(byBlob[blob], trials[i])
 		}
 	}
-	err = j.eachFile(ctx, func(repo, path string, content []byte) {
-		if listed := byBlob[load.BlobID(content)]; len(listed) > 0 {
-			f := newFile(repo, path, content)
+	confirm := func(hosted hostedFile) {
+		if listed := byBlob[load.BlobID(hosted.content)]; len(listed) > 0 {
+			f := newFile(hosted)
 			for _, t := range listed {
 				t.try(f)
 			}
 		}
-	})
+	}
+	for _, hosted := range result.pushed {
+		confirm(hosted)
+	}
+	err = j.readAll(ctx, confirm)
 	for i, answer := range answers {
-		if fault := faultOf(answer, trials[i].matches, truth[answer.String()]); fault != "" {
-			wrong = append(wrong, answer.String()+": "+fault)
+		if fault := faultOf(answer, trials[i].matches, truth[answer.key()]); fault != "" {
+			wrong = append(wrong, answer.key()+": "+fault)
 		}
 	}
 	return wrong, err
@@ -149,18 +154,19 @@ func faultOf(answer Answer, confirmed, truth map[string]string) string {
 
 // file is a file's path and then its text, as lines.
 type file struct {
-	repo, path, blob string
-	text, folded     []byte
-	lines            [][]byte
-	language         *string // nil until it is needed
+	hostedFile
+	blob         string
+	text, folded []byte
+	lines        [][]byte
+	language     *string // nil until it is needed
 	// These are offsets in folded: of each line, and of each needle.
 	starts  []int
 	needles map[int][]int
 }
 
-func newFile(repo, path string, content []byte) *file {
-	f := &file{repo: repo, path: path, blob: load.BlobID(content), text: bench.Decode(content), needles: map[int][]int{}}
-	all := slices.Concat([]byte(path+"\n"), f.text)
+func newFile(hosted hostedFile) *file {
+	f := &file{hostedFile: hosted, blob: load.BlobID(hosted.content), text: bench.Decode(hosted.content), needles: map[int][]int{}}
+	all := slices.Concat([]byte(f.path+"\n"), f.text)
 	f.folded = bench.Fold(all)
 	start := 0
 	for line := range bytes.Lines(all) {
@@ -176,7 +182,7 @@ func (t *trial) holds(f *file) bool {
 	if t.Extension != "" && !t.Terms[0].Sensitive {
 		path = strings.ToLower(path)
 	}
-	if !strings.HasSuffix(path, t.Extension) {
+	if !f.isReadableBy(t.User) || !strings.HasSuffix(path, t.Extension) {
 		return false
 	}
 	if t.Language != "" && f.language != nil && !t.isLanguage(*f.language) {

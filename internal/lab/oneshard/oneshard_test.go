@@ -19,12 +19,12 @@ func TestTheJudgeFindsMissingFalseAndRepeatedFiles(t *testing.T) {
 		"b.py":     "# func\n# ReadFrame\n",
 		"frame.md": "\u212Aelvin\r\nfunc readframe\r\n",
 	}
-	judge := Judge{Concurrency: 1, Repos: []Repo{{"o/r", func(_ context.Context, file func(string, []byte)) error {
+	judge := Judge{Concurrency: 1, Host: Host{Sources: []Repo{{"o/r", func(_ context.Context, file func(string, []byte)) error {
 		for path, content := range files {
 			file(path, []byte(content))
 		}
 		return nil
-	}}}}
+	}}}}}
 	definition := oneRegex(`func\s+ReadFrame`)
 	for _, c := range []struct {
 		query Query
@@ -48,7 +48,7 @@ func TestTheJudgeFindsMissingFalseAndRepeatedFiles(t *testing.T) {
 		for _, path := range c.paths {
 			answer.Blobs = append(answer.Blobs, load.BlobID([]byte(files[path])))
 		}
-		wrong, err := judge.Check(t.Context(), truth, []Answer{answer})
+		wrong, err := judge.Check(t.Context(), truth, &Result{Answers: []Answer{answer}})
 		require.NoError(t, err)
 		if c.fault == "" {
 			require.Empty(t, wrong)

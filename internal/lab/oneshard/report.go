@@ -1,6 +1,7 @@
 package oneshard
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -54,26 +55,25 @@ func printWaits(w io.Writer, label string, answers []Answer) {
 	for _, answer := range answers {
 		verified += answer.VerifiedBytes
 	}
-	fmt.Fprintf(w, "%-14s %7d %7d %8s %8s %8s %12d\n", label, len(waits), len(waits)-failed,
-		ms(load.Quantile(waits, 0.5)), ms(load.Quantile(waits, 0.99)), ms(load.Quantile(waits, 0.999)), verified/uint64(len(waits))>>10)
+	worst := slices.MaxFunc(answers, func(a, b Answer) int { return cmp.Compare(a.Wait, b.Wait) })
+	fmt.Fprintf(w, "%-14s %7d %7d %8s %8s %8s %12d %8s  %.60q\n", label, len(waits), len(waits)-failed,
+		ms(load.Quantile(waits, 0.5)), ms(load.Quantile(waits, 0.99)), ms(load.Quantile(waits, 0.999)), verified/uint64(len(waits))>>10, ms(worst.Wait), worst.Query)
 }
 
-// Print writes the waits over time, the warm-up included, and then the figures of the measured part.
-func (r *Result) Print(w io.Writer) {
-	fmt.Fprintf(w, "the replica first answered after %.1f s\n", r.Awaited.Seconds())
-	fmt.Fprintf(w, "%-14s %7s %7s %8s %8s %8s %12s\n", "", "queries", "failed", "p50 ms", "p99", "p99.9", "verified KB")
-	byTime, byClass, failures := map[time.Duration][]Answer{}, map[string][]Answer{}, map[string]int{}
-	for _, answer := range r.Answers {
-		from := answer.Due.Truncate(window)
-		byTime[from] = append(byTime[from], answer)
-	}
-	for _, from := range slices.Sorted(maps.Keys(byTime)) {
-		printWaits(w, fmt.Sprintf("from %.0f s", from.Seconds()), byTime[from])
-	}
-	for _, answer := range r.Measured {
+func printHeading(w io.Writer) {
+	fmt.Fprintf(w, "%-14s %7s %7s %8s %8s %8s %12s %8s\n", "", "queries", "failed", "p50 ms", "p99", "p99.9", "verified KB", "worst")
+}
+
+// printClasses prints the waits of each class of query, of all, and why any failed.
+func printClasses(w io.Writer, answers []Answer) {
+	byClass, failures := map[string][]Answer{}, map[string]int{}
+	for _, answer := range answers {
 		byClass[answer.Class] = append(byClass[answer.Class], answer)
 		if answer.Language != "" || answer.Extension != "" {
 			byClass["with a filter"] = append(byClass["with a filter"], answer)
+		}
+		if answer.User == LargeReader {
+			byClass["large reader"] = append(byClass["large reader"], answer)
 		}
 		if answer.Failure != "" {
 			failures[answer.Failure]++
@@ -82,10 +82,25 @@ func (r *Result) Print(w io.Writer) {
 	for _, class := range slices.Sorted(maps.Keys(byClass)) {
 		printWaits(w, class, byClass[class])
 	}
-	printWaits(w, "all measured", r.Measured)
+	printWaits(w, "all measured", answers)
 	for _, failure := range slices.Sorted(maps.Keys(failures)) {
 		fmt.Fprintf(w, "failed %d times: %s\n", failures[failure], failure)
 	}
+}
+
+// Print writes the waits over time, the warm-up included, and then the figures of the measured part.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "the replica first answered after %.1f s\n", r.Awaited.Seconds())
+	printHeading(w)
+	byTime := map[time.Duration][]Answer{}
+	for _, answer := range r.Answers {
+		from := answer.Due.Truncate(window)
+		byTime[from] = append(byTime[from], answer)
+	}
+	for _, from := range slices.Sorted(maps.Keys(byTime)) {
+		printWaits(w, fmt.Sprintf("from %.0f s", from.Seconds()), byTime[from])
+	}
+	printClasses(w, r.Measured)
 
 	waits := sortedWaits(r.Measured)
 	delay := max(leastHedge, hedgeMedians*load.Quantile(waits, 0.5))
@@ -96,5 +111,5 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "for each query, pushes and merges included: %s ms of CPU, %s reads, %s KB read\n",
 		each("process_cpu_seconds_total", 1e-3), each("spur_shard_disk_reads_total", 1), each("spur_shard_disk_read_bytes_total", 1e3))
 	fmt.Fprintf(w, "at the end: %.0f MB resident, of which %.0f MB of cache; %d pushes\n",
-		r.after["process_resident_memory_bytes"]/1e6, r.after["spur_shard_cache_bytes"]/1e6, r.Pushes)
+		r.after["process_resident_memory_bytes"]/1e6, r.after["spur_shard_cache_bytes"]/1e6, len(r.pushed))
 }

@@ -33,7 +33,8 @@ type Run struct {
 type Result struct {
 	// Answers are in the order in which they were due. Measured leaves out the warm-up.
 	Answers, Measured []Answer
-	Pushes            int
+	// pushed has the files that were pushed meanwhile.
+	pushed []hostedFile
 	// Awaited is how long the replica took to answer at all.
 	Awaited time.Duration
 	// before and after are the shard's metrics at the ends of the measured part.
@@ -70,14 +71,14 @@ func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error)
 		return nil, err
 	}
 	result = &Result{Answers: make([]Answer, len(list)), Awaited: time.Since(called)}
+	pusher, err := newPusher(ctx, r.Cluster, r.Texts)
+	if err != nil {
+		return nil, err
+	}
 	pushing, stopPushing := context.WithCancel(ctx)
 	defer stopPushing()
 	pushed := make(chan error, 1)
-	go func() {
-		var err error
-		result.Pushes, err = keepPushing(pushing, r.Cluster, r.Texts)
-		pushed <- err
-	}()
+	go func() { pushed <- pusher.run(pushing) }()
 
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -112,7 +113,7 @@ func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error)
 	if err := <-pushed; err != nil {
 		return nil, err
 	}
-	result.Measured = result.Answers[firstMeasured:]
+	result.Measured, result.pushed = result.Answers[firstMeasured:], pusher.sent
 	result.after, err = scrape(ctx, r.Metrics)
 	return result, err
 }
