@@ -17,13 +17,14 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/oneshard"
+	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
-	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEachCommand(), shardFeaturesCommand())
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardEachCommand(), shardFeaturesCommand())
 	return cmd
 }
 
@@ -54,15 +55,26 @@ func (c *shardContent) add(cmd *cobra.Command, deadPercent float64) {
 }
 
 // reposOf returns the repositories in a folder, or if there is none, generated ones.
-func (c *shardContent) reposOf(dir string, seed uint64, megabytes int64) ([]oneshard.Repo, error) {
+func (s *source) reposOf(dir string, seed uint64, megabytes int64) ([]oneshard.Repo, error) {
 	if dir != "" {
 		return oneshard.GitRepos(dir)
 	}
-	model, err := c.learn()
+	model, err := s.learn()
 	if err != nil {
 		return nil, err
 	}
 	return oneshard.GeneratedRepos(model, seed, megabytes*1e6)
+}
+
+const termsUsage = "a `folder` of other git repositories, to draw terms from (default: other generated text)"
+
+func (s *source) termTexts(ctx context.Context, dir string) (queries.Source, error) {
+	const otherSeed, otherMB = 2, 300
+	others, err := s.reposOf(dir, otherSeed, otherMB)
+	if err != nil {
+		return nil, err
+	}
+	return oneshard.Texts(ctx, others)
 }
 
 // load brings the cluster to the state that the flags describe.
@@ -108,7 +120,7 @@ func shardRunCommand() *cobra.Command {
 	var steps shardSteps
 	content.add(cmd, 3)
 	flags := cmd.Flags()
-	terms := flags.String("terms", "", "a `folder` of other git repositories, to draw terms from (default: other generated text)")
+	terms := flags.String("terms", "", termsUsage)
 	secretFile := flags.String("secret-file", "", "`file` with the cluster secret")
 	catalogAddress := flags.String("catalog", "", "a catalog's `address`")
 	shardAddress := flags.String("shard", "", "the shard process's `address`")
@@ -144,12 +156,8 @@ func shardRunCommand() *cobra.Command {
 			return err
 		}
 		defer run.Cluster.Close()
-		const otherSeed, otherMB = 2, 300
-		others, err := content.reposOf(*terms, otherSeed, otherMB)
+		run.Texts, err = content.termTexts(ctx, *terms)
 		if err != nil {
-			return err
-		}
-		if run.Texts, err = oneshard.Texts(ctx, others); err != nil {
 			return err
 		}
 		host, err := content.load(ctx, run.Cluster)
@@ -202,13 +210,17 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 	if err != nil {
 		return err
 	}
+	return reportWrong(cmd, wrong, len(list))
+}
+
+func reportWrong(cmd *cobra.Command, wrong []string, answers int) error {
 	for _, line := range wrong[:min(len(wrong), 20)] {
 		cmd.Printf("%q\n", line)
 	}
 	if len(wrong) > 0 {
-		return fmt.Errorf("%d of %d answers are wrong", len(wrong), len(list))
+		return fmt.Errorf("%d of %d answers are wrong", len(wrong), answers)
 	}
-	cmd.Printf("none of %d answers is wrong\n", len(list))
+	cmd.Printf("none of %d answers is wrong\n", answers)
 	return nil
 }
 

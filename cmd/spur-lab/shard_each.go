@@ -13,6 +13,19 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// readTypedQueries returns the lines of a file.
+func readTypedQueries(path string) ([]oneshard.Query, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	lines := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
+	if len(lines) == 0 {
+		return nil, fmt.Errorf("%s has no queries", path)
+	}
+	return oneshard.Typed(lines), nil
+}
+
 func shardEachCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "each FILE", Short: "Ask the replica each line of a file in turn, and print what it cost", Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
@@ -24,13 +37,9 @@ func shardEachCommand() *cobra.Command {
 		_ = cmd.MarkFlagRequired(name) // It fails only for a flag that doesn't exist.
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		data, err := os.ReadFile(args[0])
+		list, err := readTypedQueries(args[0])
 		if err != nil {
 			return err
-		}
-		list := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
-		if len(list) == 0 {
-			return fmt.Errorf("%s has no queries", args[0])
 		}
 		trust, err := rpc.LoadTrust(*secretFile)
 		if err != nil {

@@ -40,6 +40,15 @@ func (q Query) String() string {
 // key tells apart queries that may have different answers.
 func (q Query) key() string { return q.User + ": " + q.String() }
 
+// Typed returns some texts as members' queries.
+func Typed(texts []string) []Query {
+	list := make([]Query, len(texts))
+	for i, text := range texts {
+		list[i] = Query{Class: "typed", User: member(uint64(i)), Text: text}
+	}
+	return list
+}
+
 // style is a way of typing a query that package queries lacks. It makes the terms from a match of its pattern.
 type style struct {
 	class string

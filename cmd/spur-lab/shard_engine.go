@@ -1,0 +1,147 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/lab/oneshard"
+)
+
+// engineFlags are those of `shard engine`.
+type engineFlags struct {
+	source
+	terms, typed, answers, profile string
+	seed                           uint64
+	count, warmUp, rounds          int
+	cacheMiB                       int64
+	large, check                   bool
+}
+
+func shardEngineCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "engine FOLDER", Short: "Time the engine alone on a stopped replica's folder, and compare its answers with another build's", Args: cobra.ExactArgs(1)}
+	var f engineFlags
+	f.addFlag(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.terms, "terms", "", termsUsage)
+	flags.StringVar(&f.typed, "from", "", "a `file` with a query on each line, in place of drawn ones")
+	flags.IntVar(&f.count, "queries", 3000, "how many to draw")
+	flags.Uint64Var(&f.seed, "seed", 1, "for the queries")
+	flags.BoolVar(&f.large, "large-reader", false, "ask them all as the large reader")
+	flags.IntVar(&f.rounds, "rounds", 1, "how often to time them")
+	flags.Int64Var(&f.cacheMiB, "cache-mib", 0, "the most memory, in `MiB`, that the cache takes (default: what is spare)")
+	flags.IntVar(&f.warmUp, "warm-up", 0, "fill the cache with so many other queries, to count reads (default: with the timed ones)")
+	flags.StringVar(&f.answers, "answers", "", "a `file` of digests of the answers, which is written if it is absent")
+	flags.BoolVar(&f.check, "check", true, "compare the answers with that file's")
+	flags.StringVar(&f.profile, "profile", "", "write a CPU profile of the timed queries to this `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if f.count < 1 || f.rounds < 1 || f.warmUp < 0 || f.cacheMiB < 0 {
+			return errors.New("--queries and --rounds must be at least 1, and --warm-up and --cache-mib can't be negative")
+		}
+		timed, others, err := f.queries(cmd)
+		if err != nil {
+			return err
+		}
+		disk.LimitCache(f.cacheMiB << 20)
+		engine, err := oneshard.OpenEngine(args[0])
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, engine.Close()) }()
+		stats := engine.Stats()
+		fmt.Fprintf(cmd.OutOrStdout(), "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
+		return f.measure(cmd, engine, timed, others)
+	}
+	return cmd
+}
+
+func (f *engineFlags) queries(cmd *cobra.Command) (timed, others []oneshard.Query, err error) {
+	texts, err := f.termTexts(cmd.Context(), f.terms)
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := oneshard.Draw(f.seed, texts, f.count+f.warmUp)
+	if err != nil {
+		return nil, nil, err
+	}
+	timed, others = all[:f.count], all[f.count:]
+	if f.typed != "" {
+		timed, err = readTypedQueries(f.typed)
+	}
+	if f.large {
+		for i := range timed {
+			timed[i].User = oneshard.LargeReader
+		}
+	}
+	return timed, others, err
+}
+
+func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed, others []oneshard.Query) error {
+	ctx := cmd.Context()
+	var wanted []oneshard.Reference
+	err := readJSON(f.answers, &wanted)
+	isStored := wanted != nil
+	if err == nil && !isStored {
+		wanted, err = engine.References(ctx, timed)
+	}
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(wanted, timed, oneshard.Reference.IsFor) {
+		return fmt.Errorf("%s has the answers to other queries", f.answers)
+	}
+	if len(others) > 0 {
+		_, err = engine.Time(ctx, others, nil)
+	} else {
+		_, err = engine.Time(ctx, timed, wanted)
+	}
+	if err == nil {
+		err = f.timeRounds(cmd, engine, timed, wanted)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !isStored:
+		return writeJSON(f.answers, wanted)
+	case !f.check:
+		return nil
+	}
+	got, err := engine.References(ctx, timed)
+	if err != nil {
+		return err
+	}
+	var wrong []string
+	for i, reference := range wanted {
+		if got[i].Digest != reference.Digest {
+			wrong = append(wrong, reference.Query)
+		}
+	}
+	return reportWrong(cmd, wrong, len(timed))
+}
+
+func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, timed []oneshard.Query, references []oneshard.Reference) error {
+	if f.profile != "" {
+		file, err := os.Create(f.profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	for range f.rounds {
+		timing, err := engine.Time(cmd.Context(), timed, references)
+		if err != nil {
+			return err
+		}
+		timing.Print(cmd.OutOrStdout())
+	}
+	return nil
+}

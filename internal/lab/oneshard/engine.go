@@ -1,0 +1,161 @@
+package oneshard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// replicaCache is about what a replica of 3.5 GB caches. It decides what a scan is charged for reading.
+const replicaCache = 1850 << 20
+
+// Engine searches a replica's folder within this process, with no network and no queue.
+type Engine struct {
+	shards []*shard.Shard
+	// links is a copy of the folder, since opening one may change it.
+	links string
+	// lists has each user's reader lists.
+	lists map[string]*roaring.Bitmap
+}
+
+// OpenEngine opens the folder of a replica that Host.Load has filled, through hard links beside it. Close removes those.
+func OpenEngine(folder string) (_ *Engine, err error) {
+	if _, err := shard.Inspect(folder); err != nil {
+		return nil, fmt.Errorf("%s is no replica's folder: %w", folder, err)
+	}
+	e := &Engine{lists: map[string]*roaring.Bitmap{}}
+	e.links, err = os.MkdirTemp(filepath.Dir(filepath.Clean(folder)), "engine-")
+	if err != nil {
+		return nil, err
+	}
+	if err := e.open(folder); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
+}
+
+func (e *Engine) open(folder string) error {
+	files, err := os.ReadDir(folder)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if err := os.Link(filepath.Join(folder, file.Name()), filepath.Join(e.links, file.Name())); err != nil {
+			return err
+		}
+	}
+	opened, err := shard.Open(e.links, access.NewTable())
+	if err != nil {
+		return err
+	}
+	e.shards = []*shard.Shard{opened}
+	return e.dealLists()
+}
+
+// dealLists gives users the shares of the small private repositories that a Host does. Only a catalog knows which those were.
+func (e *Engine) dealLists() error {
+	snapshot, err := e.shards[0].Snapshot(new(wire.View))
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+	files := map[uint32]int{}
+	for _, run := range snapshot.Stack {
+		for _, position := range run.Range(locations.ByReaders, 1, access.MaxID) {
+			files[run.At(position).Word().List()]++
+		}
+	}
+	grant := func(user string, list uint32) {
+		if e.lists[user] == nil {
+			e.lists[user] = roaring.New()
+		}
+		e.lists[user].Add(list)
+	}
+	for list, count := range files {
+		if count > 2*privateFiles { // A rewritten file counts twice.
+			continue
+		}
+		grant(member(uint64(list)), list)
+		if list%largeShare == 0 {
+			grant(LargeReader, list)
+		}
+	}
+	return nil
+}
+
+// Close frees the replica.
+func (e *Engine) Close() (err error) {
+	for _, opened := range e.shards {
+		err = opened.Close()
+	}
+	return errors.Join(err, os.RemoveAll(e.links))
+}
+
+// Stats describes the replica.
+func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
+
+func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
+	epoch := e.shards[0].Position().Epoch
+	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch}
+	return firstRound(view), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
+}
+
+// Reference is what a query finds when no budget stops it. Every build must give the same, for the same folder.
+type Reference struct {
+	// Query is quoted, and names the user too.
+	Query string
+	// Digest covers the first hits in their order, with their locations and lines, and for some queries an exact count.
+	Digest uint64
+	CutOff []byte
+}
+
+// IsFor reports whether the reference is a query's.
+func (r Reference) IsFor(q Query) bool { return r.Query == strconv.Quote(q.key()) }
+
+// References returns one for each query.
+func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, error) {
+	const hits, countEvery = 10, 50
+	all := make([]Reference, len(list))
+	for i, q := range list {
+		req, run := e.request(q)
+		quota := int(req.Limit)
+		req.Limit, req.Inline, req.BudgetUs = hits, hits, 0
+		found, err := scan.Search(ctx, e.shards, req, run)
+		if err != nil {
+			return nil, fmt.Errorf("searching for %q: %w", q, err)
+		}
+		digest := xxhash.New()
+		for _, hit := range found.Hits {
+			fmt.Fprintln(digest, hit.Key, hit.File.GetLines(), hit.File.GetMoreLines(), hit.File.GetMoreLocations())
+			for _, at := range hit.File.GetLocations() {
+				fmt.Fprintln(digest, at.Repo, at.Path, at.Language)
+			}
+		}
+		if i%countEvery == 0 {
+			counted, err := scan.Count(ctx, e.shards, &wire.CountRequest{View: req.View, Rate: 1}, 0, run)
+			if err != nil {
+				return nil, fmt.Errorf("counting %q: %w", q, err)
+			}
+			for _, count := range counted.Counts {
+				fmt.Fprintln(digest, count.Files)
+			}
+		}
+		all[i] = Reference{Query: strconv.Quote(q.key()), Digest: digest.Sum64()}
+		if len(q.Terms) > 0 && q.Terms[0].Regex {
+			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))])
+		}
+	}
+	return all, nil
+}

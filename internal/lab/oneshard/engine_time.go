@@ -1,0 +1,72 @@
+package oneshard
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/scan"
+)
+
+// Timing is what some queries cost an Engine.
+type Timing struct {
+	// answers have the CPU time of the searching thread as their waits.
+	answers []Answer
+	// process is the CPU time of all threads, and so includes the collector's.
+	process     time.Duration
+	disk        disk.Meter
+	allocations uint64
+}
+
+func cpuTime(clock int32) time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(clock, &used) // It fails only for a clock that doesn't exist.
+	return time.Duration(used.Nano())
+}
+
+// Time runs the first round of each query, one after another. If there are references, it sends their cut-offs.
+func (e *Engine) Time(ctx context.Context, list []Query, references []Reference) (*Timing, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	t := &Timing{answers: make([]Answer, len(list))}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	processBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	for i, q := range list {
+		req, run := e.request(q)
+		run.Disk = new(disk.Meter)
+		if references != nil {
+			req.Until = references[i].CutOff
+		}
+		began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+		found, err := scan.Search(ctx, e.shards, req, run)
+		if err != nil {
+			return nil, fmt.Errorf("searching for %q: %w", q, err)
+		}
+		t.answers[i] = Answer{Query: q, Wait: cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began, VerifiedBytes: found.Work.VerifiedBytes}
+		t.disk.Reads += run.Disk.Reads
+		t.disk.Hits += run.Disk.Hits
+	}
+	t.process = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - processBefore
+	runtime.ReadMemStats(&after)
+	t.allocations = after.Mallocs - before.Mallocs
+	return t, nil
+}
+
+// Print writes the CPU time of each class of query, and then the means.
+func (t *Timing) Print(w io.Writer) {
+	printHeading(w)
+	printClasses(w, t.answers)
+	var thread time.Duration
+	for _, answer := range t.answers {
+		thread += answer.Wait
+	}
+	n := float64(len(t.answers))
+	fmt.Fprintf(w, "for each query: %.3f ms of CPU, %.3f with the collector's; %.1f reads, %.0f from the cache; %.0f allocations\n",
+		1e3*thread.Seconds()/n, 1e3*t.process.Seconds()/n, float64(t.disk.Reads)/n, float64(t.disk.Hits)/n, float64(t.allocations)/n)
+}
