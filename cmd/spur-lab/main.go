@@ -34,6 +34,8 @@ func rootCommand() *cobra.Command {
 		plotCommand(),
 		stagesCommand(),
 		scenarioCommand(),
+		widthCommand(),
+		widthChildCommand(),
 	)
 	return root
 }

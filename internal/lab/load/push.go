@@ -24,6 +24,8 @@ const minReferredBytes = 16 << 10
 type Host struct {
 	*Cluster
 	Corpus *corpus.Corpus
+	// Judge, if set, checks answers in place of Check. It is for shards that don't hold the corpus.
+	Judge func(*Search, *api.SearchResponse) error
 
 	// uploaded counts the content bytes sent, retries included.
 	uploaded atomic.Int64

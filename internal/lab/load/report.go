@@ -32,8 +32,9 @@ func (s Sample) Bad() bool {
 // Summary is the waits of one class. A bad request's is endless, except
 // that a weak regex may be refused, and then the refusal is timed.
 type Summary struct {
-	waits []time.Duration // sorted
-	Bad   int
+	// These are sorted. badWaits holds how long the bad requests really took.
+	waits, badWaits []time.Duration
+	Bad             int
 }
 
 // Summarize summarizes the samples of a class.
@@ -45,6 +46,7 @@ func Summarize(samples []Sample, class string) Summary {
 		}
 		if s.Bad() {
 			sum.Bad++
+			sum.badWaits = append(sum.badWaits, s.Wait)
 			if !s.weak() || s.Outcome == OutcomeDropped {
 				s.Wait = Endless
 			}
@@ -52,6 +54,7 @@ func Summarize(samples []Sample, class string) Summary {
 		sum.waits = append(sum.waits, s.Wait)
 	}
 	slices.Sort(sum.waits)
+	slices.Sort(sum.badWaits)
 	return sum
 }
 
@@ -60,6 +63,9 @@ func (s Summary) Count() int { return len(s.waits) }
 
 // MS returns a quantile of the waits, in milliseconds.
 func (s Summary) MS(q float64) float64 { return Milliseconds(Quantile(s.waits, q)) }
+
+// BadMS returns a quantile of the times after which the bad requests ended, in milliseconds.
+func (s Summary) BadMS(q float64) float64 { return Milliseconds(Quantile(s.badWaits, q)) }
 
 // Between returns the samples that were due in [from, to), of a list in order of Due.
 func Between(samples []Sample, from, to time.Time) []Sample {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 )
@@ -110,7 +111,7 @@ func (h *Host) Ask(ctx context.Context, s Search, due time.Time) (Sample, error)
 	sample := Sample{Due: due, Class: s.Class, Wait: time.Since(due), Outcome: outcomeOf(err)}
 	if err == nil {
 		sample.Reasons, sample.Missing = answer.PartialReasons, answer.Shards.Missing
-		err = Check(h.Corpus, &s, answer)
+		err = h.check(&s, answer)
 		if err != nil {
 			sample.Outcome = OutcomeWrong
 		}
@@ -119,4 +120,11 @@ func (h *Host) Ask(ctx context.Context, s Search, due time.Time) (Sample, error)
 		return sample, fmt.Errorf("%s: %w", req.Query, err)
 	}
 	return sample, nil
+}
+
+func (h *Host) check(s *Search, answer *api.SearchResponse) error {
+	if h.Judge != nil {
+		return h.Judge(s, answer)
+	}
+	return Check(h.Corpus, s, answer)
 }

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/base/headroom"
+	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/width"
+)
+
+func widthCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "width", Short: "Start a cluster of many shard processes on this machine, and measure it under traffic"}
+	cmd.AddCommand(realWidthCommand(), standInsCommand())
+	return cmd
+}
+
+// onTrial gives a command the flags of a trial, and runs it in a temporary folder.
+func onTrial(cmd *cobra.Command, processes int, run func(cmd *cobra.Command, t *width.Trial, args []string) error) *cobra.Command {
+	t := &width.Trial{Traffic: load.Peak}
+	rateFlags(cmd, &t.Traffic)
+	flags := cmd.Flags()
+	flags.IntVar(&t.Shards, "shards", 2000, "how many shards")
+	flags.IntVar(&t.Processes, "processes", processes, "how many shard processes")
+	flags.DurationVar(&t.Traffic.Duration, "duration", 15*time.Second, "the length of each phase")
+	flags.Float64Var(&t.Traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
+	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, args []string) (err error) {
+		if t.Traffic.Duration <= 0 {
+			return errors.New("--duration must be above zero")
+		}
+		t.Dir, err = os.MkdirTemp("", "spur-width-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(t.Dir)
+		t.Binary, t.Corpus, t.Seed = args[0], c, rand.Uint64()
+		t.Out, t.Progress = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		cmd.PrintErrf("until the end, the cluster's data and logs are in %s\n", t.Dir)
+		return run(cmd, t, args[1:])
+	})
+}
+
+func realWidthCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "real SPUR [-- FLAGS OF SPUR UP]",
+		Short: "Measure a spur up of many processes: idle, with searches, and with writes too",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return onTrial(cmd, 64, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
+		return width.Real(cmd.Context(), t, upFlags)
+	})
+}
+
+func standInsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stand-ins SPUR",
+		Short: "Measure real gateways in front of stand-ins for shard processes, with a charge for each packet",
+		Long: "Measure real gateways in front of stand-ins for shard processes, with a charge for each packet.\n" +
+			"SPUR must be of the same release as this program. The defaults need 32 idle cores.",
+		Args: cobra.ExactArgs(1),
+	}
+	shape := width.Standard
+	flags := cmd.Flags()
+	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "how many gateways")
+	flags.IntVar(&shape.GatewayCores, "gateway-cores", shape.GatewayCores, "the cores that each has to itself")
+	flags.DurationVar(&shape.PacketCost, "packet-cost", shape.PacketCost, "what each packet takes of those cores")
+	flags.StringVar(&shape.Fault, "fault", "", "one of "+strings.Join(width.Faults(), ", "))
+	return onTrial(cmd, 1000, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
+		return width.StandIns(cmd.Context(), t, shape)
+	})
+}
+
+func widthChildCommand() *cobra.Command {
+	return &cobra.Command{Use: width.ChildCommand, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		var child width.Child
+		if err := json.NewDecoder(cmd.InOrStdin()).Decode(&child); err != nil {
+			return err
+		}
+		headroom.Keep()
+		return child.Run(cmd.Context())
+	}}
+}
