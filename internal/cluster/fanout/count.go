@@ -11,11 +11,11 @@ import (
 )
 
 // Count implements Shards.
-func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+func (s *Spread) Count(ctx context.Context, req *wire.CountRequest, patience Patience) (*wire.CountResponse, Verdict) {
 	views := newViews(req.View)
-	p := s.plan(req.View)
-	p.work, p.patient = milliseconds(req.BudgetMs), true // A count that lacks a shard is of little use.
-	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
+	p := s.plan(req.View, patience)
+	p.work, p.toDeadline = milliseconds(req.BudgetMs), true // A count that lacks a shard is of little use.
+	parts, verdict := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
 		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
 			return peer.client.Count(ctx, &wire.CountRequest{
 				View: view, Shards: shards, By: req.By, Rate: req.Rate,
@@ -31,7 +31,7 @@ func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) *wire.CountR
 		counts[i].Answered = part.fresh
 		counts[i].Counts = slices.DeleteFunc(part.resp.Counts, func(c *wire.ShardCount) bool { return !fresh.Contains(c.Shard) })
 	}
-	return MergeCounts(counts)
+	return MergeCounts(counts), verdict
 }
 
 // MergeCounts adds up the responses for sets of shards that don't overlap.

@@ -17,10 +17,10 @@ import (
 
 // Shards answers for some of the shards that a request names. It returns by ctx's deadline, with what it has.
 type Shards interface {
-	Search(context.Context, *wire.SearchRequest) *Found
-	Fetch(context.Context, *wire.FetchRequest) *wire.FetchResponse
-	Count(context.Context, *wire.CountRequest) *wire.CountResponse
-	Lookup(context.Context, *wire.LookupRequest) *wire.LookupResponse
+	Search(context.Context, *wire.SearchRequest, Patience) (*Found, Verdict)
+	Fetch(context.Context, *wire.FetchRequest, Patience) (*wire.FetchResponse, Verdict)
+	Count(context.Context, *wire.CountRequest, Patience) (*wire.CountResponse, Verdict)
+	Lookup(context.Context, *wire.LookupRequest, Patience) (*wire.LookupResponse, Verdict)
 	Digest(context.Context, *wire.DigestRequest) *wire.DigestResponse
 }
 
@@ -74,19 +74,19 @@ func shareOf(bytes uint32, part, all int) uint32 {
 
 // plan sends every round of a search to the same replicas, whose caches are then
 // warm, and spreads searches over the replicas.
-func (s *Spread) plan(view *wire.View) plan {
+func (s *Spread) plan(view *wire.View, patience Patience) plan {
 	rotation := xxhash.Sum64String(view.Query) + view.ContentEpoch + view.User
 	if view.Background {
-		return plan{rotation: rotation, hedge: slowHedge}
+		return plan{rotation: rotation, hedge: slowHedge, patience: patience}
 	}
-	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind}
+	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind, patience: patience}
 }
 
 // Fetch implements Shards. A file may come twice.
-func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchResponse {
+func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest, patience Patience) (*wire.FetchResponse, Verdict) {
 	wants := byShard(req.Wants)
 	views := newViews(req.View)
-	parts := scatter(ctx, s, s.plan(req.View), wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
+	parts, verdict := scatter(ctx, s, s.plan(req.View, patience), wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
 		return withView(views, func(view *wire.View) (*wire.FetchResponse, error) {
 			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}
 			part.MaxBytes = shareOf(req.MaxBytes, len(part.Wants), len(req.Wants))
@@ -100,7 +100,7 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchR
 		merged.Work.Add(part.resp.Work)
 		merged.OutOfBudget = merged.OutOfBudget || part.resp.OutOfBudget
 	}
-	return merged
+	return merged, verdict
 }
 
 // NarrowLookup returns a request's part for some of its wants.
@@ -112,13 +112,13 @@ func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupReque
 }
 
 // Lookup implements Shards. A blob may come twice.
-func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.LookupResponse {
+func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest, patience Patience) (*wire.LookupResponse, Verdict) {
 	if req.Anywhere {
-		return s.lookUpAnywhere(ctx, req)
+		return s.lookUpAnywhere(ctx, req), Verdict{}
 	}
 	wants := byShard(req.Wants)
-	p := plan{rotation: req.Epoch, hedge: 4 * s.Hedge}
-	parts := scatter(ctx, s, p, wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
+	p := plan{rotation: req.Epoch, hedge: 4 * s.Hedge, patience: patience}
+	parts, verdict := scatter(ctx, s, p, wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
 		return peer.client.Lookup(ctx, NarrowLookup(req, wants.of(shards)))
 	})
 	merged := &wire.LookupResponse{Work: &wire.Work{}}
@@ -127,13 +127,13 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.Look
 		merged.Found = append(merged.Found, part.resp.Found...)
 		merged.Work.Add(part.resp.Work)
 	}
-	return merged
+	return merged, verdict
 }
 
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) *wire.DigestResponse {
 	p := plan{rotation: req.Epoch, hedge: slowHedge, work: digestWork}
-	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
+	parts, _ := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
 		return peer.client.Digest(ctx, &wire.DigestRequest{
 			History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last,
 		})

@@ -94,7 +94,7 @@ func search(t *testing.T, s Shards) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 1600*time.Millisecond)
 	defer cancel()
 	began := time.Now()
-	resp := s.Search(ctx, &wire.SearchRequest{View: turn(0), Shards: all, Limit: 10})
+	resp, _ := s.Search(ctx, &wire.SearchRequest{View: turn(0), Shards: all, Limit: 10}, 0)
 	var hits []uint32
 	for _, scan := range resp.Scans {
 		for _, hit := range scan.Hits {
@@ -155,7 +155,7 @@ func TestPeerThatIsDownIsAskedLastAndBriefly(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		down, twin := &fake{takes: paused}, &fake{}
 		spread, route := over(down, twin)
-		route.Peers[0].Down.Store(true)
+		route.Peers[0].list(true)
 		require.Equal(t, outcome{all, 0}, search(t, spread))
 		require.Zero(t, down.calls.Load())
 		twin.lacks = []uint32{0}
@@ -174,7 +174,7 @@ func TestAPeerThatAnswersIsNotGivenUpOnTheCatalogsWord(t *testing.T) {
 		const takes = 500 * time.Millisecond
 		spread, route := over(&fake{takes: takes, stalled: true}, &fake{takes: takes, stalled: true})
 		for _, peer := range route.Peers {
-			peer.Down.Store(true)
+			peer.list(true)
 		}
 		for range 10 {
 			require.Equal(t, outcome{all, takes}, search(t, spread))
@@ -218,7 +218,8 @@ func (p *pairs) searchTimes(t *testing.T, searches uint64) (took time.Duration, 
 	began := time.Now()
 	for number := range searches {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		missing = len(p.shards) - len(p.Search(ctx, &wire.SearchRequest{View: turn(number), Shards: p.shards}).Answered)
+		found, _ := p.Search(ctx, &wire.SearchRequest{View: turn(number), Shards: p.shards}, 0)
+		missing = len(p.shards) - len(found.Answered)
 		cancel()
 	}
 	return time.Since(began), missing

@@ -49,9 +49,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, wire.NewShardsClient(r.pool.Mux(node.Address)))
 		}
-		if wasDown := peer.Down.Swap(node.Down); wasDown && !node.Down {
-			peer.hear()
-		}
+		peer.list(node.Down)
 		peers[key] = peer
 	}
 	Introduce(slices.Collect(maps.Values(peers)))

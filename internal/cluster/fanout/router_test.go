@@ -65,7 +65,7 @@ func newCluster(t *testing.T, count int) (gateway *Router, processes []*process,
 
 func searchAll(t *testing.T, gateway *Router, shards []uint32, view *wire.View) {
 	view.Background = true // A busy machine then adds no calls, and moves none.
-	resp := gateway.Search(t.Context(), &wire.SearchRequest{View: view, Shards: shards, Limit: 10})
+	resp, _ := gateway.Search(t.Context(), &wire.SearchRequest{View: view, Shards: shards, Limit: 10}, 0)
 	require.Equal(t, shards, slices.Sorted(slices.Values(resp.Answered)))
 }
 

@@ -25,8 +25,8 @@ const (
 	// savedHedges is the capacity of each peer's budget of hedges. It covers the calls in flight when its twin stalls.
 	savedHedges = 10
 	// A peer that has answered no request for pingAfter is pinged. If it ignores the ping
-	// for muteHedge, its calls are hedged whatever the budget.
-	pingAfter, muteHedge = 100 * time.Millisecond, 200 * time.Millisecond
+	// for silentHedge, its calls are hedged whatever the budget.
+	pingAfter, silentHedge = 100 * time.Millisecond, 200 * time.Millisecond
 	// A call that takes stuckAfter longer than its work, at a peer that answers no other request meanwhile, is hedged
 	// whatever the budget. An overloaded peer does answer others, so this adds nothing to an overload.
 	stuckAfter = time.Second
@@ -63,8 +63,9 @@ type plan struct {
 	brief bool
 	// work is how long a process may work on the request, if it has such a budget.
 	work time.Duration
-	// patient says that a peer that falls silent is waited for until the deadline.
-	patient bool
+	// toDeadline says that a peer that falls silent is waited for until the deadline.
+	toDeadline bool
+	patience   Patience
 }
 
 // group is the unanswered shards of one route.
@@ -111,46 +112,42 @@ type scatterer[Resp response] struct {
 	firstCalls int
 	// lastChance is when a call that may be stuck is hedged, counted from its beginning.
 	lastChance time.Duration
-	// muteLimit is how long a peer may ignore a ping and still be waited for.
-	muteLimit time.Duration
-	verdict   *Verdict
+	// giveUpAfter is how long a peer may ignore a ping and still be waited for.
+	giveUpAfter time.Duration
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
 // shard out or is late. It returns by ctx's deadline with what it has.
-func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
+func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) ([]part[Resp], Verdict) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	verdict := verdictOf(ctx)
 	if !spread.awaitMap(ctx) {
-		verdict.Late = shards
-		return nil
+		return nil, Verdict{Late: shards}
 	}
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	if p.brief && len(groups) >= wideRoutes {
 		wait, p.rotation = spread.departures.next(len(groups))
 	}
+	now := clock()
 	for _, g := range groups {
-		g.untried = g.route.order(p.rotation, clock())
+		g.untried = order(g.route.candidates(now), p.rotation)
 	}
 	s := &scatterer[Resp]{
-		plan:      p,
-		ctx:       ctx,
-		ask:       ask,
-		results:   make(chan *call[Resp], len(groups)),
-		review:    time.NewTimer(wait + p.hedge),
-		inFlight:  make(map[*call[Resp]]struct{}, len(groups)),
-		parts:     make([]part[Resp], 0, len(groups)),
-		muteLimit: maxGiveUpAfter,
-		verdict:   verdict,
-
-		lastChance: p.work + stuckAfter,
+		plan:        p,
+		ctx:         ctx,
+		ask:         ask,
+		results:     make(chan *call[Resp], len(groups)),
+		review:      time.NewTimer(wait + p.hedge),
+		inFlight:    make(map[*call[Resp]]struct{}, len(groups)),
+		parts:       make([]part[Resp], 0, len(groups)),
+		giveUpAfter: maxGiveUpAfter,
+		lastChance:  p.work + stuckAfter,
 	}
 	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
 		left := time.Until(deadline)
-		s.muteLimit = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
+		s.giveUpAfter = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
 		s.lastChance = p.work + min(stuckAfter, max(WayBack, (left-p.work)/2))
 	}
 	s.launch(groups, wait)
@@ -170,8 +167,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		}
 	}
 	s.abandon()
-	verdict.Late = s.lateShards(groups)
-	return s.parts
+	return s.parts, s.verdict(groups)
 }
 
 // groupByRoute gathers the shards that have the same peers. Each of those peers earns a part of a hedge.
@@ -215,7 +211,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		peer := g.untried[0]
 		g.untried = g.untried[1:]
 		if calls[peer] == nil {
-			calls[peer] = &call[Resp]{peer: peer, began: departure, hadServed: peer.served.Load()}
+			calls[peer] = &call[Resp]{peer: peer, began: departure, hadServed: peer.read().served}
 		}
 		calls[peer].groups = append(calls[peer].groups, g)
 	}
@@ -237,8 +233,7 @@ func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint
 	c.resp, c.err = s.ask(ctx, c.peer, shards)
 	c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 	if c.err == nil {
-		c.peer.hear()
-		c.peer.served.Add(1)
+		c.peer.serve()
 	}
 	select {
 	case s.results <- c:
@@ -262,7 +257,7 @@ func (c *call[Resp]) needed() bool {
 }
 
 // peerServesNobody reports whether the peer has answered none of this gateway's requests since the call began.
-func (c *call[Resp]) peerServesNobody() bool { return c.peer.served.Load() == c.hadServed }
+func (c *call[Resp]) peerServesNobody() bool { return c.peer.read().served == c.hadServed }
 
 var errSilent = errors.New("no answer in time")
 
@@ -273,14 +268,14 @@ func (s *scatterer[Resp]) abandon() {
 	}
 	for c := range s.inFlight {
 		if c.needed() {
-			c.peer.noteFailure(errSilent)
+			c.peer.logFailure(errSilent)
 		}
 		seemsStuck := clock()-c.began >= pingAfter && c.peerServesNobody()
 		if seemsStuck && (c.hedged || c.needed()) {
-			c.peer.suspect()
+			c.peer.fail()
 		}
 		if c.hedged && s.brief {
-			c.peer.noteLatency(clock() - c.began)
+			c.peer.time(clock() - c.began)
 		}
 	}
 }
@@ -296,8 +291,8 @@ func (s *scatterer[Resp]) finish(c *call[Resp]) {
 	if c.err == nil {
 		s.take(c)
 	} else {
-		c.peer.suspect()
-		c.peer.noteFailure(c.err)
+		c.peer.fail()
+		c.peer.logFailure(c.err)
 	}
 	var again []*group
 	for _, g := range c.groups {
@@ -352,7 +347,7 @@ func (s *scatterer[Resp]) take(c *call[Resp]) {
 	}
 	s.parts = append(s.parts, part[Resp]{resp: c.resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
-		c.peer.noteLatency(c.took)
+		c.peer.time(c.took)
 	}
 	isMedian := s.firstCalls != 1 && len(s.parts) == (s.firstCalls+1)/2
 	if isMedian {
@@ -370,23 +365,24 @@ func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
 	s.review.Reset(min(s.lateAfter-median, s.hedge))
 }
 
-// hedgeLate asks the twins of late peers, within the twins' budgets, and of mute ones in any case.
+// hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
 func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
 	now := clock()
 	for c := range s.inFlight {
 		took := now - c.began
-		quiet := now - time.Duration(c.peer.heard.Load())
+		h := c.peer.read()
+		quiet := now - h.heard
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}
 		if c.hedged || !c.needed() {
 			continue
 		}
-		mute := c.peer.Down.Load() || c.peer.muteFor() >= muteHedge
+		seemsGone := h.state == down || h.silence >= silentHedge
 		overdue := s.lateAfter > 0 && took >= s.lateAfter
 		stuck := took >= s.lastChance && c.peerServesNobody()
-		hedges := mute || overdue && (stuck || c.spendHedge())
+		hedges := seemsGone || overdue && (stuck || c.spendHedge())
 		if !hedges {
 			continue
 		}

@@ -45,12 +45,12 @@ func (f *Found) GetAnswered() []uint32 { return f.Answered }
 func (f *Found) GetWork() *wire.Work { return f.Work }
 
 // Search implements Shards.
-func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
+func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
 	views := newViews(req.View)
-	p := s.plan(req.View)
+	p := s.plan(req.View, patience)
 	p.brief = p.brief && req.FurtherUs == 0
 	p.work = milliseconds(req.BudgetMs)
-	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
+	parts, verdict := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
 		return withView(views, func(view *wire.View) (*wire.Scans, error) {
 			part := Narrow(req, shards)
 			part.View = view
@@ -75,7 +75,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
 			found.Slowest = Wait{Process: part.peer.name, Took: part.took, Inside: inside}
 		}
 	}
-	return found
+	return found, verdict
 }
 
 // Quota returns an upper bound on how many of the first limit hits come from a part of the shards.

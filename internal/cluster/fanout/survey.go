@@ -34,7 +34,7 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 			continue
 		}
 		for _, peer := range route.Peers {
-			if !peer.Down.Load() {
+			if peer.read().state != down {
 				wants[peer] = append(wants[peer], &wire.Want{Shard: shard, Blob: anyBlob[:]})
 			}
 		}

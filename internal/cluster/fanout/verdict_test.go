@@ -24,8 +24,8 @@ type judged struct {
 func judge(t *testing.T, s Shards, timeout, roundTrip time.Duration) judged {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	began, verdict := time.Now(), &Verdict{RoundTrip: roundTrip}
-	found := s.Search(WithVerdict(ctx, verdict), &wire.SearchRequest{View: turn(0), Shards: all, Limit: 10})
+	began := time.Now()
+	found, verdict := s.Search(ctx, &wire.SearchRequest{View: turn(0), Shards: all, Limit: 10}, PatienceAfter(roundTrip))
 	got := judged{late: verdict.Late, took: time.Since(began)}
 	for _, shard := range all {
 		if !slices.Contains(found.Answered, shard) && !slices.Contains(verdict.Late, shard) {
@@ -88,7 +88,7 @@ func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
 					peers = append(peers, spread.Route(shard).Peers...)
 				}
 				Introduce(peers)
-				spread.Route(0).Peers[0].Down.Store(true)
+				spread.Route(0).Peers[0].list(true)
 				got := judge(t, spread, time.Second, 0)
 				require.Equal(t, []any{c.missing, c.late}, []any{got.missing, got.late})
 			})
@@ -137,7 +137,7 @@ func TestAStuckPeersTwinIsAskedWhateverTheBudget(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			view := turn(0)
 			view.Background = true
-			found := spread.Search(ctx, &wire.SearchRequest{View: view, Shards: all, Limit: 10, BudgetMs: 2000})
+			found, _ := spread.Search(ctx, &wire.SearchRequest{View: view, Shards: all, Limit: 10, BudgetMs: 2000}, 0)
 			cancel()
 			require.Equal(t, all, found.Answered)
 			time.Sleep(2 * suspicion)
@@ -155,17 +155,18 @@ func TestACountWaitsForAPeerThatFallsSilent(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		began := time.Now()
-		return outcome{s.Count(ctx, &wire.CountRequest{View: turn(0), Shards: all}).Answered, time.Since(began)}
+		counted, _ := s.Count(ctx, &wire.CountRequest{View: turn(0), Shards: all}, 0)
+		return outcome{counted.Answered, time.Since(began)}
 	}
 	bubble(t, func(t *testing.T) {
 		const pause = 9 * time.Second
 		spread, route := over(&fake{takes: pause, stalled: true})
-		time.AfterFunc(3*time.Second, func() { route.Peers[0].Down.Store(true) })
+		time.AfterFunc(3*time.Second, func() { route.Peers[0].list(true) })
 		require.Equal(t, outcome{all, pause}, count(t, spread))
 	})
 	bubble(t, func(t *testing.T) {
 		spread, route := over(&fake{takes: paused})
-		route.Peers[0].Down.Store(true)
+		route.Peers[0].list(true)
 		require.Equal(t, outcome{nil, 10 * time.Second}, count(t, spread))
 		require.Equal(t, outcome{nil, 10 * time.Second}, count(t, spread), "though an earlier request has waited in vain")
 	})

@@ -6,7 +6,7 @@ import (
 )
 
 // hearingLasts is how long one answer to a ping shows that this gateway isn't cut off. It outlasts a few witnesses that are dead.
-const hearingLasts = 4 * muteTick
+const hearingLasts = 4 * silenceTick
 
 // witnesses tells a peer that is silent from a gateway that hears nobody, by pinging the others.
 type witnesses struct {
@@ -44,7 +44,7 @@ func (w *witnesses) hearsOthers() bool {
 	defer w.mu.Unlock()
 	now := clock()
 	if now >= w.nextPing {
-		w.nextPing = now + muteTick/2
+		w.nextPing = now + silenceTick/2
 		w.pingNext()
 	}
 	return now < w.hearsUntil
@@ -54,7 +54,7 @@ func (w *witnesses) hearsOthers() bool {
 func (w *witnesses) pingNext() {
 	for range w.peers {
 		w.turn = (w.turn + 1) % len(w.peers)
-		if peer := w.peers[w.turn]; !peer.mute.Load() && !peer.Down.Load() {
+		if peer := w.peers[w.turn]; peer.read().state < silent {
 			go w.ping(peer)
 			return
 		}

@@ -30,7 +30,7 @@ type barren struct {
 
 func (*barren) HoldPin(context.Context, *wire.PinRequest) error { return nil }
 
-func (b *barren) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+func (b *barren) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	resp := &fanout.Found{Answered: req.Shards, Work: &wire.Work{}}
 	if req.Limit == trialHits {
 		for _, shard := range req.Shards {
@@ -41,7 +41,7 @@ func (b *barren) Search(_ context.Context, req *wire.SearchRequest) *fanout.Foun
 			resp.Work.RemainingUs /= 6
 		}
 	}
-	return resp
+	return resp, fanout.Verdict{}
 }
 
 func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
@@ -86,7 +86,7 @@ type stalling struct {
 	until time.Time
 }
 
-func (s *stalling) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+func (s *stalling) Count(ctx context.Context, req *wire.CountRequest, _ fanout.Patience) (*wire.CountResponse, fanout.Verdict) {
 	resp := &wire.CountResponse{Answered: req.Shards}
 	if !wait.Sleep(ctx, time.Until(s.until)) {
 		resp.Answered = req.Shards[:len(req.Shards)/2]
@@ -94,7 +94,7 @@ func (s *stalling) Count(ctx context.Context, req *wire.CountRequest) *wire.Coun
 	for _, shard := range resp.Answered {
 		resp.Counts = append(resp.Counts, &wire.ShardCount{Shard: shard, Files: 1})
 	}
-	return resp
+	return resp, fanout.Verdict{}
 }
 
 func TestACountWaitsForAPausedShardAsLongAsItsTimeoutAllows(t *testing.T) {
@@ -116,7 +116,7 @@ type costlyFiles struct {
 	spent time.Duration
 }
 
-func (c *costlyFiles) Count(_ context.Context, req *wire.CountRequest) *wire.CountResponse {
+func (c *costlyFiles) Count(_ context.Context, req *wire.CountRequest, _ fanout.Patience) (*wire.CountResponse, fanout.Verdict) {
 	const perFile = cost.Allowance * 5 / 4
 	files := uint64(req.Rate * float64(c.perShard*len(req.Shards)))
 	budget := max(cost.Allowance, time.Duration(req.BudgetUs)*time.Microsecond*time.Duration(len(req.Shards)))
@@ -127,7 +127,7 @@ func (c *costlyFiles) Count(_ context.Context, req *wire.CountRequest) *wire.Cou
 		resp.Work.Candidates, resp.ExactUs = files, uint64(float64(needed.Microseconds())/req.Rate)
 		resp.Counts = []*wire.ShardCount{{Shard: req.Shards[0], Files: files}}
 	}
-	return resp
+	return resp, fanout.Verdict{}
 }
 
 func TestACountOfCostlyFilesTriesNoExactCountInVain(t *testing.T) {
@@ -148,13 +148,13 @@ type pausedBesideCostly struct {
 	waits  int
 }
 
-func (p *pausedBesideCostly) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+func (p *pausedBesideCostly) Count(ctx context.Context, req *wire.CountRequest, _ fanout.Patience) (*wire.CountResponse, fanout.Verdict) {
 	if slices.Contains(req.Shards, p.paused) {
 		p.waits++
 		<-ctx.Done()
 		req.Shards = req.Shards[:len(req.Shards)-1]
 	}
-	return p.costlyFiles.Count(ctx, req)
+	return p.costlyFiles.Count(ctx, req, 0)
 }
 
 func TestACountOfSeveralRoundsWaitsForAPausedShardOnce(t *testing.T) {
@@ -174,12 +174,12 @@ type tokens struct {
 	behind atomic.Int32
 }
 
-func (w *tokens) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+func (w *tokens) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	if req.View.Behind {
 		w.behind.Add(1)
 	}
 	<-w.hold
-	return &fanout.Found{Work: &wire.Work{}}
+	return &fanout.Found{Work: &wire.Work{}}, fanout.Verdict{}
 }
 
 func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
@@ -206,7 +206,7 @@ type deceptive struct {
 	asked map[uint32]bool
 }
 
-func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	const begun, expected, whole = 200 * time.Microsecond, 4 * time.Millisecond, 24 * time.Millisecond
 	for _, shard := range req.Shards {
 		d.asked[shard] = true
@@ -217,7 +217,7 @@ func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest) *fanout.F
 	if scan.OutOfBudget {
 		work = &wire.Work{Candidates: shards * uint64(begun/cost.Candidate), RemainingUs: shards * uint64(expected.Microseconds())}
 	}
-	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: work}
+	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: work}, fanout.Verdict{}
 }
 
 func TestAnEstimateFromLittleWorkDoesNotSendASearchToAllShards(t *testing.T) {
@@ -259,7 +259,7 @@ func newFruitless(shards uint32, each time.Duration, down ...uint32) *fruitless 
 	return f
 }
 
-func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout.Found {
+func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	f.rounds = append(f.rounds, req)
 	found := &fanout.Found{Work: &wire.Work{}}
 	var took time.Duration
@@ -284,7 +284,7 @@ func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout
 		found.Work.Add(work)
 	}
 	wait.Sleep(ctx, took)
-	return found
+	return found, fanout.Verdict{}
 }
 
 // sampleHasHit reports whether a scan that looks at some files, and does so much work, finds a hit 19 times in 20, on this shard or another.

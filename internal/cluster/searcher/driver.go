@@ -146,12 +146,11 @@ var errLate = api.Errorf(api.CodeUnavailable, "Try again, through another gatewa
 // roundTrip sends a request to some shards, charges for their work, and returns those that are missing.
 // If others are late, the error is errLate, and the answer still holds for the rest. If the cluster
 // is so busy that they are likely to have waited for other work, it is admit.ErrOverloaded.
-func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req) A, req Req) (A, *roaring.Bitmap, error) {
+func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req, fanout.Patience) (A, fanout.Verdict), req Req) (A, *roaring.Bitmap, error) {
 	defer d.stages.time(in)()
 	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
 	defer cancel()
-	verdict := &fanout.Verdict{RoundTrip: d.catalogTook}
-	resp := send(fanout.WithVerdict(ctx, verdict), req)
+	resp, verdict := send(ctx, req, fanout.PatienceAfter(d.catalogTook))
 	d.work.Add(resp.GetWork())
 	d.charged += cost.Call + cost.Charged(resp.GetWork())
 	if err := d.ctx.Err(); err != nil {

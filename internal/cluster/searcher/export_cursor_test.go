@@ -19,10 +19,10 @@ import (
 // endless is a world whose every round takes a second, finds nothing, and gets a little further.
 type endless struct{ *world }
 
-func (endless) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+func (endless) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	time.Sleep(time.Second)
 	scan := &wire.SearchResponse{Answered: req.Shards, Covered: append([]byte{1}, req.After...)}
-	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: &wire.Work{}}
+	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: &wire.Work{}}, fanout.Verdict{}
 }
 
 func TestOnlyAnExportThatWasAdmittedCanBeResumed(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -34,9 +35,9 @@ type keeping struct {
 	last *wire.FetchRequest
 }
 
-func (k *keeping) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchResponse {
+func (k *keeping) Fetch(ctx context.Context, req *wire.FetchRequest, _ fanout.Patience) (*wire.FetchResponse, fanout.Verdict) {
 	k.last = req
-	return k.world.Fetch(ctx, req)
+	return k.world.Fetch(ctx, req, 0)
 }
 
 func TestAnExportNeverChangesARequestThatItHasSent(t *testing.T) {

@@ -39,7 +39,7 @@ func (p *process) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc
 	if !wait.Sleep(ctx, p.search+p.further) {
 		return nil, ctx.Err()
 	}
-	found := p.world.Search(ctx, req)
+	found, _ := p.world.Search(ctx, req, 0)
 	return &wire.Scans{Answered: found.Answered, List: found.Scans}, nil
 }
 
@@ -47,7 +47,8 @@ func (p *process) Fetch(ctx context.Context, req *wire.FetchRequest, _ ...grpc.C
 	if !wait.Sleep(ctx, p.fetch) {
 		return nil, ctx.Err()
 	}
-	return p.world.Fetch(ctx, req), nil
+	resp, _ := p.world.Fetch(ctx, req, 0)
+	return resp, nil
 }
 
 func (p *process) Count(ctx context.Context, req *wire.CountRequest, _ ...grpc.CallOption) (*wire.CountResponse, error) {

@@ -61,7 +61,7 @@ func (w *world) Describe(context.Context, *wire.BeginResponse, []uint32) ([]*wir
 }
 
 // Search scans runs of four shards, as processes that hold them would.
-func (w *world) Search(_ context.Context, whole *wire.SearchRequest) *fanout.Found {
+func (w *world) Search(_ context.Context, whole *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	found := &fanout.Found{}
 	for shards := range slices.Chunk(whole.Shards, 4) {
 		req := fanout.Narrow(whole, shards)
@@ -85,10 +85,10 @@ func (w *world) Search(_ context.Context, whole *wire.SearchRequest) *fanout.Fou
 		}
 		found.Answered, found.Scans = append(found.Answered, scan.Answered...), append(found.Scans, scan)
 	}
-	return found
+	return found, fanout.Verdict{}
 }
 
-func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) *wire.FetchResponse {
+func (w *world) Fetch(_ context.Context, req *wire.FetchRequest, _ fanout.Patience) (*wire.FetchResponse, fanout.Verdict) {
 	w.beforeFetch()
 	resp := &wire.FetchResponse{}
 	for _, want := range req.Wants {
@@ -97,7 +97,7 @@ func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) *wire.FetchResp
 			resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Locations: []*wire.Location{{Repo: 1, Path: []byte("f")}}})
 		}
 	}
-	return resp
+	return resp, fanout.Verdict{}
 }
 
 func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchResponse, blobs []string) {

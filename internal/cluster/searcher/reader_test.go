@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -63,9 +64,9 @@ func TestAPageKeepsItsSnapshotWhileItIsReadSlowly(t *testing.T) {
 // twoLines is a world whose every text comes in two pieces.
 type twoLines struct{ *world }
 
-func (twoLines) Lookup(_ context.Context, req *wire.LookupRequest) *wire.LookupResponse {
+func (twoLines) Lookup(_ context.Context, req *wire.LookupRequest, _ fanout.Patience) (*wire.LookupResponse, fanout.Verdict) {
 	want := req.Wants[0]
-	return &wire.LookupResponse{Answered: []uint32{want.Shard}, Found: []*wire.Found{{Text: []byte("line\n"), More: want.AfterLine == 0}}}
+	return &wire.LookupResponse{Answered: []uint32{want.Shard}, Found: []*wire.Found{{Text: []byte("line\n"), More: want.AfterLine == 0}}}, fanout.Verdict{}
 }
 
 func TestAFileKeepsItsSnapshotWhileItIsReadSlowly(t *testing.T) {
@@ -95,8 +96,8 @@ func (w expiring) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begi
 	return w.world.Begin(ctx, req)
 }
 
-func (expiring) Count(context.Context, *wire.CountRequest) *wire.CountResponse {
-	return &wire.CountResponse{}
+func (expiring) Count(context.Context, *wire.CountRequest, fanout.Patience) (*wire.CountResponse, fanout.Verdict) {
+	return &wire.CountResponse{}, fanout.Verdict{}
 }
 
 func TestShardsAreNotCalledMissingForASnapshotThatHasJustExpired(t *testing.T) {

@@ -200,7 +200,7 @@ func (s *Searcher) lookUp(ctx context.Context, at wire.Point, ids []blob.ID, req
 		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
 		asked = append(asked, shard)
 	}
-	resp := s.Shards.Lookup(ctx, req)
+	resp, _ := s.Shards.Lookup(ctx, req, 0)
 	found = make(map[blob.ID]*wire.Found, len(resp.GetFound()))
 	for _, f := range resp.GetFound() {
 		found[blob.ID(f.Blob)] = f

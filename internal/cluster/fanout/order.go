@@ -1,0 +1,63 @@
+package fanout
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A peer whose latency is over slowerBy times its twin's gets less than its half of the calls. It keeps
+// at least leastKept of its half, so that its latency stays known.
+const slowerBy, leastKept = 1.25, 1.0 / 8
+
+// Route lists the peers that can answer for a shard, by replica index.
+type Route struct {
+	Peers []*Peer
+}
+
+// candidate is a replica, with all that decides its place in the order.
+type candidate struct {
+	peer    *Peer
+	state   state
+	latency time.Duration
+}
+
+func (r *Route) candidates(now time.Duration) []candidate {
+	candidates := make([]candidate, len(r.Peers))
+	for i, peer := range r.Peers {
+		h := peer.read()
+		candidates[i] = candidate{peer, h.stateAt(now), h.latency}
+	}
+	return candidates
+}
+
+// order returns a shard's replicas in the order in which to ask them. The healthiest go first. Among those
+// that are alike, the rotation says whose turn it is, and a slow one leaves some of its turns to the next.
+func order(byIndex []candidate, rotation uint64) []*Peer {
+	first := int(rotation % uint64(len(byIndex)))
+	turns := slices.Concat(byIndex[first:], byIndex[:first])
+	if len(turns) > 1 && yields(turns[0].latency, turns[1].latency, rotation) {
+		turns[0], turns[1] = turns[1], turns[0]
+	}
+	slices.SortStableFunc(turns, func(a, b candidate) int { return cmp.Compare(a.state, b.state) })
+	peers := make([]*Peer, len(turns))
+	for i, c := range turns {
+		peers[i] = c.peer
+	}
+	return peers
+}
+
+// yields reports whether a peer with some latency leaves this request to its twin. Machines differ severalfold in
+// speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
+func yields(own, twins time.Duration, rotation uint64) bool {
+	if twins == 0 || float64(own) <= slowerBy*float64(twins) {
+		return false
+	}
+	ratio := slowerBy * float64(twins) / float64(own)
+	kept := max(leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
+
+	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
+	draw := float64(rotation*goldenRatio) / math.MaxUint64
+	return draw >= kept
+}
