@@ -77,6 +77,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals |
+| [healing-deletes-nothing](healing-deletes-nothing.md) | What a shard keeps while a repository is damaged, and who says when that ends |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |

@@ -2819,7 +2819,11 @@ type GetCheckpointsResponse struct {
 	// Some repository is damaged, so a refill may need any content that is left on a disk.
 	AnyDamaged bool `protobuf:"varint,24,opt,name=any_damaged,json=anyDamaged,proto3" json:"any_damaged,omitempty"`
 	// If with_damaged: a bitmap of those repositories.
-	Damaged       []byte `protobuf:"bytes,25,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged []byte `protobuf:"bytes,25,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// A damaged repository may need any content of this shard, so none may be deleted.
+	Healing bool `protobuf:"varint,26,opt,name=healing,proto3" json:"healing,omitempty"`
+	// As in Checkpoints.
+	KeptFiles     []*CheckpointFile `protobuf:"bytes,27,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2948,6 +2952,20 @@ func (x *GetCheckpointsResponse) GetAnyDamaged() bool {
 func (x *GetCheckpointsResponse) GetDamaged() []byte {
 	if x != nil {
 		return x.Damaged
+	}
+	return nil
+}
+
+func (x *GetCheckpointsResponse) GetHealing() bool {
+	if x != nil {
+		return x.Healing
+	}
+	return false
+}
+
+func (x *GetCheckpointsResponse) GetKeptFiles() []*CheckpointFile {
+	if x != nil {
+		return x.KeptFiles
 	}
 	return nil
 }
@@ -4576,7 +4594,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12!\n" +
 	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xd2\x03\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xa1\x04\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4594,7 +4612,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1f\n" +
 	"\vany_damaged\x18\x18 \x01(\bR\n" +
 	"anyDamaged\x12\x18\n" +
-	"\adamaged\x18\x19 \x01(\fR\adamaged\" \n" +
+	"\adamaged\x18\x19 \x01(\fR\adamaged\x12\x18\n" +
+	"\ahealing\x18\x1a \x01(\bR\ahealing\x123\n" +
+	"\n" +
+	"kept_files\x18\x1b \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
@@ -4868,11 +4889,12 @@ var file_cluster_proto_goTypes = []any{
 	(*LostPush)(nil),                // 79: spur.LostPush
 	(*Checkpoint)(nil),              // 80: spur.Checkpoint
 	(*Renewal)(nil),                 // 81: spur.Renewal
-	(*Update)(nil),                  // 82: spur.Update
-	(*Command)(nil),                 // 83: spur.Command
-	(*Run)(nil),                     // 84: spur.Run
-	(*Result)(nil),                  // 85: spur.Result
-	(*Commit)(nil),                  // 86: spur.Commit
+	(*CheckpointFile)(nil),          // 82: spur.CheckpointFile
+	(*Update)(nil),                  // 83: spur.Update
+	(*Command)(nil),                 // 84: spur.Command
+	(*Run)(nil),                     // 85: spur.Run
+	(*Result)(nil),                  // 86: spur.Result
+	(*Commit)(nil),                  // 87: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	6,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
@@ -4912,92 +4934,93 @@ var file_cluster_proto_depIdxs = []int32{
 	80, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
 	81, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
 	72, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	46, // 37: spur.AccessPage.history:type_name -> spur.PastWord
-	82, // 38: spur.Updates.list:type_name -> spur.Update
-	51, // 39: spur.Reports.list:type_name -> spur.NodeReport
-	77, // 40: spur.NodeReport.node:type_name -> spur.Node
-	52, // 41: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	66, // 42: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	79, // 43: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	68, // 44: spur.Assignment.cluster:type_name -> spur.Cluster
-	71, // 45: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	67, // 46: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	68, // 47: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	9,  // 48: spur.ClusterStatus.lag:type_name -> spur.Lag
-	22, // 49: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	61, // 50: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	60, // 51: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	77, // 52: spur.NodeStatus.node:type_name -> spur.Node
-	20, // 53: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	20, // 54: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 55: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	7,  // 56: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	12, // 57: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	14, // 58: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	16, // 59: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	18, // 60: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	25, // 61: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	29, // 62: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	27, // 63: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	23, // 64: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	31, // 65: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	4,  // 66: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	33, // 67: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	37, // 68: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	41, // 69: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	44, // 70: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	47, // 71: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	2,  // 72: spur.Catalog.Health:input_type -> spur.Empty
-	83, // 73: spur.Catalog.Submit:input_type -> spur.Command
-	33, // 74: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	36, // 75: spur.Catalog.Pin:input_type -> spur.PinRequest
-	49, // 76: spur.Catalog.Report:input_type -> spur.Reports
-	2,  // 77: spur.Catalog.Status:input_type -> spur.Empty
-	57, // 78: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	39, // 79: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	40, // 80: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	43, // 81: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	83, // 82: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	36, // 83: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	33, // 84: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	54, // 85: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	84, // 86: spur.Trees.ReadRun:input_type -> spur.Run
-	8,  // 87: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	13, // 88: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	15, // 89: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	17, // 90: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	19, // 91: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	26, // 92: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	30, // 93: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	28, // 94: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	24, // 95: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	32, // 96: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	5,  // 97: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	2,  // 98: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	38, // 99: spur.Catalog.GetMap:output_type -> spur.Map
-	42, // 100: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	45, // 101: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	48, // 102: spur.Catalog.Follow:output_type -> spur.Updates
-	59, // 103: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	85, // 104: spur.Catalog.Submit:output_type -> spur.Result
-	35, // 105: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	2,  // 106: spur.Catalog.Pin:output_type -> spur.Empty
-	50, // 107: spur.Catalog.Report:output_type -> spur.Feeders
-	56, // 108: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	58, // 109: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	86, // 110: spur.Catalog.RepairTree:output_type -> spur.Commit
-	40, // 111: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	2,  // 112: spur.Catalog.FindObject:output_type -> spur.Empty
-	85, // 113: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	2,  // 114: spur.Catalog.RelayPin:output_type -> spur.Empty
-	35, // 115: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	55, // 116: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	1,  // 117: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	87, // [87:118] is the sub-list for method output_type
-	56, // [56:87] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	82, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	46, // 38: spur.AccessPage.history:type_name -> spur.PastWord
+	83, // 39: spur.Updates.list:type_name -> spur.Update
+	51, // 40: spur.Reports.list:type_name -> spur.NodeReport
+	77, // 41: spur.NodeReport.node:type_name -> spur.Node
+	52, // 42: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	66, // 43: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	79, // 44: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	68, // 45: spur.Assignment.cluster:type_name -> spur.Cluster
+	71, // 46: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	67, // 47: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	68, // 48: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	9,  // 49: spur.ClusterStatus.lag:type_name -> spur.Lag
+	22, // 50: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	61, // 51: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	60, // 52: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	77, // 53: spur.NodeStatus.node:type_name -> spur.Node
+	20, // 54: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	20, // 55: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 56: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	7,  // 57: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	12, // 58: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	14, // 59: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	16, // 60: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	18, // 61: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	25, // 62: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	29, // 63: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	27, // 64: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	23, // 65: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	31, // 66: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	4,  // 67: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	33, // 68: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	37, // 69: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	41, // 70: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	44, // 71: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	47, // 72: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	2,  // 73: spur.Catalog.Health:input_type -> spur.Empty
+	84, // 74: spur.Catalog.Submit:input_type -> spur.Command
+	33, // 75: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	36, // 76: spur.Catalog.Pin:input_type -> spur.PinRequest
+	49, // 77: spur.Catalog.Report:input_type -> spur.Reports
+	2,  // 78: spur.Catalog.Status:input_type -> spur.Empty
+	57, // 79: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	39, // 80: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	40, // 81: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	43, // 82: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	84, // 83: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	36, // 84: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	33, // 85: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	54, // 86: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	85, // 87: spur.Trees.ReadRun:input_type -> spur.Run
+	8,  // 88: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	13, // 89: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	15, // 90: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	17, // 91: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	19, // 92: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	26, // 93: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	30, // 94: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	28, // 95: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	24, // 96: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	32, // 97: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	5,  // 98: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	2,  // 99: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	38, // 100: spur.Catalog.GetMap:output_type -> spur.Map
+	42, // 101: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	45, // 102: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	48, // 103: spur.Catalog.Follow:output_type -> spur.Updates
+	59, // 104: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	86, // 105: spur.Catalog.Submit:output_type -> spur.Result
+	35, // 106: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	2,  // 107: spur.Catalog.Pin:output_type -> spur.Empty
+	50, // 108: spur.Catalog.Report:output_type -> spur.Feeders
+	56, // 109: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	58, // 110: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	87, // 111: spur.Catalog.RepairTree:output_type -> spur.Commit
+	40, // 112: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	2,  // 113: spur.Catalog.FindObject:output_type -> spur.Empty
+	86, // 114: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	2,  // 115: spur.Catalog.RelayPin:output_type -> spur.Empty
+	35, // 116: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	55, // 117: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	1,  // 118: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	88, // [88:119] is the sub-list for method output_type
+	57, // [57:88] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

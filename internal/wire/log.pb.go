@@ -2401,7 +2401,7 @@ type Accept struct {
 	Occupied []byte `protobuf:"bytes,40,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	// It repeats the last acknowledged commit, whose id and digest it has, and stores nothing.
 	Repeat bool `protobuf:"varint,100,opt,name=repeat,proto3" json:"repeat,omitempty"`
-	// Its bundles have the content of every file that it adds.
+	// In format 4 only: its bundles have the content of every file that it adds. Nothing acts on it.
 	SelfContained bool `protobuf:"varint,140,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3065,7 +3065,9 @@ type Checkpoints struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// In the log's anchor only: the Cluster.History of the log. Earlier releases left it out.
-	History       uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	// Files of earlier checkpoints that may have content which a damaged repository lacks. Some may be unreadable.
+	KeptFiles     []*CheckpointFile `protobuf:"bytes,3,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3114,6 +3116,13 @@ func (x *Checkpoints) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Checkpoints) GetKeptFiles() []*CheckpointFile {
+	if x != nil {
+		return x.KeptFiles
+	}
+	return nil
+}
+
 type CommitCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for the catalog's own checkpoint.
@@ -3124,7 +3133,9 @@ type CommitCheckpoint struct {
 	// Its inherited files are those of the older checkpoint, whose place it takes, and not its parent's.
 	FromOlder bool `protobuf:"varint,70,opt,name=from_older,json=fromOlder,proto3" json:"from_older,omitempty"`
 	// It is the newest checkpoint again, with the content of its bad files taken from elsewhere.
-	Mended        bool `protobuf:"varint,71,opt,name=mended,proto3" json:"mended,omitempty"`
+	Mended bool `protobuf:"varint,71,opt,name=mended,proto3" json:"mended,omitempty"`
+	// The ids of the shard's Checkpoints.kept_files from now on. Each is one of those, or of a checkpoint before this one.
+	Keep          []string `protobuf:"bytes,72,rep,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3192,6 +3203,13 @@ func (x *CommitCheckpoint) GetMended() bool {
 		return x.Mended
 	}
 	return false
+}
+
+func (x *CommitCheckpoint) GetKeep() []string {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
 }
 
 // ReportLostEntry names an entry that a shard process was given, and that the log seems to lack.
@@ -5591,10 +5609,12 @@ const file_log_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x1c\n" +
-	"\tinherited\x18\x05 \x01(\bR\tinherited\"M\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"\x82\x01\n" +
 	"\vCheckpoints\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\xbc\x01\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x123\n" +
+	"\n" +
+	"kept_files\x18\x03 \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\"\xd0\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +
@@ -5603,7 +5623,8 @@ const file_log_proto_rawDesc = "" +
 	"\bsalvaged\x18\x14 \x01(\bR\bsalvaged\x12\x1d\n" +
 	"\n" +
 	"from_older\x18F \x01(\bR\tfromOlder\x12\x16\n" +
-	"\x06mended\x18G \x01(\bR\x06mendedB\b\n" +
+	"\x06mended\x18G \x01(\bR\x06mended\x12\x12\n" +
+	"\x04keep\x18H \x03(\tR\x04keepB\b\n" +
 	"\x06_shard\"S\n" +
 	"\x0fReportLostEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5914,26 +5935,27 @@ var file_log_proto_depIdxs = []int32{
 	26, // 38: spur.MoveTree.tree:type_name -> spur.Run
 	30, // 39: spur.Checkpoint.files:type_name -> spur.CheckpointFile
 	29, // 40: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	29, // 41: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	25, // 42: spur.Repo.acknowledged:type_name -> spur.Commit
-	25, // 43: spur.Repo.indexed:type_name -> spur.Commit
-	13, // 44: spur.Repo.origin:type_name -> spur.Origin
-	27, // 45: spur.Push.bundles:type_name -> spur.BundleRef
-	47, // 46: spur.PushRow.push:type_name -> spur.Push
-	25, // 47: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 48: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 49: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 50: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	52, // 51: spur.Update.lists:type_name -> spur.ListOwner
-	51, // 52: spur.Update.access:type_name -> spur.AccessChange
-	47, // 53: spur.Update.accepted:type_name -> spur.Push
-	54, // 54: spur.Slice.ops:type_name -> spur.Op
-	55, // 55: spur.Slice.blobs:type_name -> spur.Blob
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	30, // 41: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	29, // 42: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	25, // 43: spur.Repo.acknowledged:type_name -> spur.Commit
+	25, // 44: spur.Repo.indexed:type_name -> spur.Commit
+	13, // 45: spur.Repo.origin:type_name -> spur.Origin
+	27, // 46: spur.Push.bundles:type_name -> spur.BundleRef
+	47, // 47: spur.PushRow.push:type_name -> spur.Push
+	25, // 48: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 49: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 50: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 51: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	52, // 52: spur.Update.lists:type_name -> spur.ListOwner
+	51, // 53: spur.Update.access:type_name -> spur.AccessChange
+	47, // 54: spur.Update.accepted:type_name -> spur.Push
+	54, // 55: spur.Slice.ops:type_name -> spur.Op
+	55, // 56: spur.Slice.blobs:type_name -> spur.Blob
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

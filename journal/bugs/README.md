@@ -7,6 +7,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [A glob that works in ripgrep matched nothing, in silence](globs-of-ripgrep-matched-nothing.md)
 
+- [A salvage deleted a damaged repository's good files, and a segment that returned](../healing-deletes-nothing.md)
 
 ## Up to d26cf91
 

@@ -93,9 +93,7 @@ func TestScrubRepairsWhatNoReaderHasMet(t *testing.T) {
 	bundles := c.objects("bundle")
 	bad := slices.Concat(c.objects("part1"), c.objects("tree"), bundles)
 	c.flip(bad...)
-	c.Await("every bad object to be needless, and collected", func(context.Context) error {
-		return none(slices.DeleteFunc(slices.Clone(bad), func(path string) bool { _, err := os.Stat(path); return err != nil }))
-	})
+	c.awaitCollected(bad)
 	require.Contains(t, c.Follower(harness.Catalog).Log(), "found damage", "a follower spares the leader the scrub")
 
 	c.restart(harness.Gateway)
@@ -142,8 +140,8 @@ func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T
 		".seg": {"o/both", "o/first"},
 		// Locations and their index of paths can be made again.
 		".loc": nil, ".paths": nil,
-		// With no file left, the shard can't even tell where in the log it was.
-		"": {"o/both", "o/first", "o/late"},
+		// With no file left, the log still has all of a repository that is newer than the checkpoints.
+		"": {"o/both", "o/first"},
 	} {
 		t.Run("*"+ending, func(t *testing.T) {
 			c := start(t, 1, 2, often)

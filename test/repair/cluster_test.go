@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
@@ -84,23 +83,7 @@ func (c *cluster) wipe(members ...*harness.Member) {
 // settleCheckpoints waits until only checkpoints hold what was pushed, both in the files
 // that merges end with. Then it restarts the cluster, so that it takes no more of them by itself.
 func (c *cluster) settleCheckpoints(flags ...string) {
-	admin, err := client.New(client.Config{Server: c.admin.URL, Token: c.AdminToken})
-	require.NoError(c.t, err)
-	var merged uint64
-	c.Await("checkpoints from after the last merge", func(ctx context.Context) error {
-		status, err := admin.Status(ctx)
-		if err != nil {
-			return err
-		}
-		if merged == 0 || status.Shards.Merging > 0 {
-			merged = status.Log.Head
-		}
-		floor, err := c.Members(harness.Catalog)[0].Metric(ctx, `spur_catalog_epoch{mark="log_floor"}`)
-		if err == nil && uint64(floor) <= merged {
-			err = fmt.Errorf("the log's floor is %v, and merges ended at %d", floor, merged)
-		}
-		return err
-	})
+	c.passFloor()
 	c.Await("the bundles to be collected", func(context.Context) error { return none(c.objects("bundle")) })
 	c.setFlags(append(flags, "--checkpoint-every=1h")...)
 	c.restart(harness.Catalog, harness.Shard, harness.Gateway)

@@ -45,32 +45,27 @@ func (c *cluster) awaitSetAside(process *harness.Member, needed, needless []cont
 	})
 }
 
-func TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged(t *testing.T) {
+func TestWhatWasRescuedStaysUntilItHasHealedARepository(t *testing.T) {
 	c := start(t, 1, 1, "--checkpoint-every=1h")
 	deleted, old, fresh := files("deleted", 3, 0), files("old", 3, 0), files("fresh", 1, 0)
 	w := world{"o/damaged": slices.Concat(old, fresh)}
 	process := c.Members(harness.Shard)[0]
-	var trees []string
 	bundles := c.made("bundle", func() {
-		// The same segment has both kinds of content.
 		c.pushFull("o/damaged", "1", slices.Concat(deleted, old))
 		process.Stop()
-		trees = c.made("tree", func() { c.pushFull("o/damaged", "2", w["o/damaged"]) })
+		c.pushFull("o/damaged", "2", w["o/damaged"])
 	})
 	runs, err := filepath.Glob(filepath.Join(process.Dir, "shard-0", "*.loc"))
 	require.NoError(t, err)
 	c.flip(runs...)
 	c.remove(bundles...)
-	mendTree := c.failFor(trees...)
 	c.setFlags(often)
 	c.restart(harness.Gateway)
 	process.Start()
 
-	c.awaitLog("keeping all that was rescued, with any deleted content in it\" shard=0 error=\"the tree", process)
-	require.Equal(t, len(deleted)+len(old), c.countSetAside(process, slices.Concat(deleted, old)))
-	mendTree()
-	c.awaitSetAside(process, old, deleted)
 	c.requireAll(w, "o/damaged")
+	c.passFloor()
+	require.Equal(t, len(old), c.countSetAside(process, old))
 
 	w["o/other"] = fresh
 	c.pushFull("o/other", "1", fresh)
@@ -78,7 +73,7 @@ func TestDeletedContentLeavesWhatWasRescuedThoughARepositoryStaysDamaged(t *test
 	c.requireHealed(w)
 }
 
-func TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed(t *testing.T) {
+func TestAMovedReplicaLeavesItsContentUntilItsShardIsHealed(t *testing.T) {
 	t.Parallel()
 	c := launchOn(t, 1, 2, 1, often)
 	w := world{"o/sound": files("sound", 3), "o/damaged": files("old", 3)}
@@ -101,10 +96,11 @@ func TestAMovedReplicaLeavesOnlyWhatDamagedRepositoriesNeed(t *testing.T) {
 		moved = 1
 	}
 	require.Zero(t, c.spur("drain", "--wait", drained.Name).ExitCode)
-	c.awaitSetAside(drained, files("old", 3, moved), w["o/sound"])
+	c.passFloor()
+	c.awaitSetAside(drained, files("old", 3, moved), nil)
 
 	c.pushFull("o/damaged", "3", w["o/damaged"])
-	c.awaitSetAside(drained, nil, w["o/damaged"])
+	c.awaitSetAside(drained, nil, slices.Concat(w["o/damaged"], w["o/sound"]))
 	c.requireAll(w)
 }
 

@@ -35,7 +35,6 @@ func TestAttributesChangeByIDThoughNoShardHasTheContent(t *testing.T) {
 
 		c.must(change("c1", "c2"), vendored(reference("a", "1")))
 		require.Equal(t, 2, c.ops)
-		require.False(t, c.accepts[1].SelfContained)
 		c.must(change("c2", "c3"), inLanguage("go", reference("a", "1")), reference("copy", "1"))
 		c.must(full("c4"), append(rest, reference("a", "1"))...)
 		require.Equal(t, 3, c.ops)

@@ -62,8 +62,6 @@ type push struct {
 	adds, removes int
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
 	sameBlobs int
-	// namesContent says that some add has only the id of its content.
-	namesContent bool
 	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
 	memory    claim
 	smallWork *admit.Ticket
@@ -150,7 +148,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
-	accept.Occupied, accept.SelfContained = p.fewerShards(), !p.namesContent
+	accept.Occupied = p.fewerShards()
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
@@ -353,7 +351,6 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		p.sameBlobs += count(f.sameBlob)
 		if !f.unchanged {
 			p.adds++
-			p.namesContent = p.namesContent || f.reference
 			if p.storing() {
 				if err := p.out.add(f); err != nil {
 					return err

@@ -77,9 +77,14 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
 		return err
 	}
-	if err := r.upload(trickle.With(ctx), store, saved, kept.Head, parent, &wire.CommitCheckpoint{}); err != nil {
+	commit := &wire.CommitCheckpoint{}
+	if kept.Healing || r.holdsContent() || len(r.listObstacles()) > 0 {
+		commit.Keep = filesToKeep(kept, saved.Files, r.ownCheckpoints[:])
+	}
+	if err := r.upload(trickle.With(ctx), store, saved, kept.Head, parent, commit); err != nil {
 		return err
 	}
+	r.ownCheckpoints = [2]string{commit.Checkpoint.Id, r.ownCheckpoints[0]}
 	r.lastUpload = newUploadMark(time.Now(), saved.Pushed, r.feed.CheckpointEvery)
 	return nil
 }

@@ -116,6 +116,20 @@ func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowReque
 	}
 }
 
+var errHashFound = errors.New("the next entry has come")
+
+// hashOf returns the hash of an entry that is not the log's newest.
+func (f *feed) hashOf(ctx context.Context, epoch uint64) (hash uint64, err error) {
+	err = f.follow(ctx, f.history, &wire.FollowRequest{After: epoch}, func(next update) error {
+		hash = next.Parent
+		return errHashFound
+	})
+	if errors.Is(err, errHashFound) {
+		return hash, nil
+	}
+	return 0, errors.Join(err, ctx.Err())
+}
+
 func isExpired(err error) bool { return api.HasCode(err, api.CodeSnapshotExpired) }
 
 var errNear = errors.New("the replica is near the shared stream")

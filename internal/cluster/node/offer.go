@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,8 +13,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,9 +26,6 @@ import (
 // It keeps its own copy, since theirs may be lost in turn.
 
 const (
-	// Offers are made about every offerEvery after a loss or a start, and then ever more rarely, as refills are.
-	offerEvery        = 5 * time.Second
-	longestOfferPause = 10 * time.Minute
 	// offeredAtOnce blobs make a request of about 400 KB.
 	offeredAtOnce = 16 << 10
 	// offerTimeout outlasts a call to Lend. What a replica has saved by then isn't borrowed again.
@@ -44,9 +44,8 @@ func (n *Node) Offer(ctx context.Context, req *wire.OfferRequest) (*wire.OfferRe
 
 // offerSchedule says when the next offers are due.
 type offerSchedule struct {
-	lastLoss    uint64
-	shards      *roaring.Bitmap
-	first, next time.Time
+	healSchedule
+	shards *roaring.Bitmap
 }
 
 // keepOffering makes offers until ctx ends. A process with no folder of another's shard calls nobody.
@@ -56,14 +55,14 @@ func (f *feed) keepOffering(ctx context.Context) {
 	}
 	due := offerSchedule{shards: roaring.New()}
 	for failures := 0; ctx.Err() == nil; {
-		pause := offerEvery
+		pause := healEvery
 		if err := f.offerIfDue(ctx, &due); err == nil {
 			failures = 0
 		} else if ctx.Err() == nil {
 			upkeepFailures.WithLabelValues("repair").Inc()
 			slog.Warn("can't offer all that was set aside to the replicas of its shards", "error", err)
 			failures++
-			pause = min(time.Duration(failures)*2*retryPause, offerEvery) // Just after a loss, a replica may be about to open.
+			pause = min(time.Duration(failures)*2*retryPause, healEvery) // Just after a loss, a replica may be about to open.
 		}
 		wait.Sleep(ctx, jitter(pause))
 	}
@@ -78,27 +77,22 @@ func (f *feed) offerIfDue(ctx context.Context, due *offerSchedule) error {
 	if err != nil || !log.AnyDamaged {
 		return err
 	}
-	if log.LastLoss != due.lastLoss || !shards.Equals(due.shards) {
-		*due = offerSchedule{lastLoss: log.LastLoss, shards: shards, first: time.Now()}
+	if !shards.Equals(due.shards) {
+		*due = offerSchedule{shards: shards}
 	}
-	if time.Now().Before(due.next) {
+	if !due.isDue(log.LastLoss) {
 		return nil
 	}
-	err = f.offerNeeded(ctx, shards)
-	due.next = time.Now().Add(min(time.Since(due.first)/2, longestOfferPause))
-	return err
+	defer due.postpone()
+	return f.offerNeeded(ctx, shards)
 }
 
 // formerShards returns the shards of which the process has a folder, though it doesn't hold them. A replica's own stays until dropStray succeeds.
 func (f *feed) formerShards() *roaring.Bitmap {
 	assignment, shards := f.assignment.Load(), roaring.New()
-	for _, folder := range []string{f.Dir, filepath.Join(f.Dir, aside.Folder)} {
-		entries, _ := os.ReadDir(folder) // What can't be listed can't be lent either.
-		for _, entry := range entries {
-			number, ok := shardOfFolder(entry.Name())
-			if ok && assignment.Cluster.Live().Has(number) && !slices.Contains(assignment.Shards, number) {
-				shards.Add(number)
-			}
+	for number := range roaring.Values(roaring.Or(shardsIn(f.Dir), shardsIn(filepath.Join(f.Dir, aside.Folder)))) {
+		if assignment.Cluster.Live().Has(number) && !slices.Contains(assignment.Shards, number) {
+			shards.Add(number)
 		}
 	}
 	return shards
@@ -156,4 +150,43 @@ func (f *feed) offer(ctx context.Context, batches map[uint32][][]byte) error {
 		})
 	}
 	return calls.Wait()
+}
+
+// neededBlobs yields every blob in the trees of those damaged repositories that may have files on some shards. It goes on past a tree that fails.
+func (f *feed) neededBlobs(ctx context.Context, encodedDamaged []byte, shards *roaring.Bitmap) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
+		damaged, err := wire.DecodeBitmap(encodedDamaged)
+		if err != nil {
+			yield(blob.ID{}, err)
+			return
+		}
+		trees := tree.NewStore(f.Store, treeCache)
+		for id := range roaring.Values(damaged) {
+			repo, err := f.repoByID(ctx, id)
+			if err != nil {
+				yield(blob.ID{}, err)
+				return
+			}
+			if !state.ShardsOf(repo).In(f.assignment.Load().GetCluster().Live()).Intersects(shards) {
+				continue
+			}
+			for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {
+				if err != nil {
+					err = fmt.Errorf("the tree of %s: %w", repo.Name, err)
+				}
+				if !yield(file.Blob, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// repoByID returns a repository's current row, or nil if it has been deleted.
+func (f *feed) repoByID(ctx context.Context, id uint32) (*wire.Repo, error) {
+	list, err := f.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: id - 1, Limit: 1})
+	if err != nil || len(list.Repos) == 0 || list.Repos[0].Id != id {
+		return nil, err
+	}
+	return list.Repos[0], nil
 }

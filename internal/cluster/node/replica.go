@@ -29,8 +29,8 @@ type replica struct {
 	tasks sync.WaitGroup
 
 	// firstHead is the log's head as the replica was opened. Its folder may have content of any push that was accepted by then.
-	firstHead       uint64
-	rescuedUnplaced sync.Once
+	firstHead uint64
+	hold      contentHold
 
 	received, applied atomic.Uint64
 	// proved is set once the folder's last entry is known to be the log's. Until then the
@@ -47,8 +47,9 @@ type replica struct {
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}
 	obstructed wait.Signal
-	// lastUpload belongs to the holder of Node.uploading.
-	lastUpload uploadMark
+	// lastUpload and ownCheckpoints belong to the holder of Node.uploading. The latter has the ids of its last two.
+	lastUpload     uploadMark
+	ownCheckpoints [2]string
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
@@ -82,7 +83,7 @@ func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 
 // run returns why the replica was retired.
 func (r *replica) run() error {
-	r.holdContentUntilCaughtUp()
+	r.holdContent()
 	for _, task := range []func(){r.applySteps, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}
@@ -212,11 +213,8 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 			if needed.push.ToDamaged {
 				r.engine.LeaveOutLacking(needed.push)
 			}
-			if needed.lostAt.Load() == 0 {
-				continue
-			}
-			if err := r.skip(needed, s.Epoch); err != nil {
-				return err
+			if needed.lostAt.Load() != 0 {
+				r.skip(needed, s.Epoch)
 			}
 		}
 		err := r.engine.Apply(s.Step)
@@ -232,6 +230,16 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 		}
 		return fmt.Errorf("push %d names content that the replica lacks", gap.Seq)
 	})
+}
+
+// skip makes a push that was given up ready to publish at an epoch, with whatever content the replica has for it.
+func (r *replica) skip(s *staging, epoch uint64) {
+	// A search from after the publication may be from before the loss, and not withhold the repository.
+	if lostAt := s.lostAt.Load(); epoch < lostAt {
+		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
+	}
+	r.holdContent()
+	r.engine.LeaveOutLacking(s.push)
 }
 
 // retry repeats work that fails, say for a full disk or an unreachable store. It

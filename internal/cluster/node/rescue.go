@@ -1,17 +1,21 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A folder may have the last copy of some content: of a push that it has staged or applied and whose bundle is lost, or of a
-// damaged repository. So what a restore or a merge would drop of that is rescued for a refill, until it is known to be needless.
+// damaged repository. So what a restore or a move would drop of that is rescued for a refill, until it is known to be needless.
 
 // rescue is called before a restored checkpoint takes the folder's place.
 func (h *host) rescue(replacement string) error {
@@ -46,51 +50,50 @@ func (h *host) noteRescued(blobs int, err error) error {
 	return err
 }
 
-// holdContentUntilCaughtUp keeps what was staged before the replica was opened, until it shows whether those pushes can be read again.
-func (r *replica) holdContentUntilCaughtUp() {
-	release := r.engine.HoldContent()
-	r.tasks.Go(func() {
-		defer release()
-		// Each wait also ends with the replica.
-		_ = r.moved.Until(r.ctx, func() bool { return r.hasCaughtUp() && !r.hasOlderPushPending() })
-		published := r.received.Load()
-		_ = r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= published })
-	})
-}
-
-func (r *replica) hasOlderPushPending() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, s := range r.pending {
-		if s.mayBeOnDisk {
-			return true
+// keepDroppingRescued removes what was rescued of each shard, also of those that have moved, once that is safe. It runs until ctx ends.
+func (f *feed) keepDroppingRescued(ctx context.Context) {
+	for wait.Sleep(ctx, jitter(min(saveEvery, f.CheckpointEvery))) {
+		for _, number := range shardsIn(filepath.Join(f.Dir, aside.Folder)).ToArray() {
+			if err := f.dropRescued(ctx, number); err != nil && ctx.Err() == nil {
+				upkeepFailures.WithLabelValues("repair").Inc()
+				slog.Warn("keeping all that was rescued, with any deleted content in it", "shard", number, "error", err)
+			}
 		}
 	}
-	return false
 }
 
-func (r *replica) hasCaughtUp() bool { return r.applied.Load() >= r.firstHead }
-
-// rescueUnplaced is called when such a push is given up. Searches don't wait for it.
-func (r *replica) rescueUnplaced() {
-	release := r.engine.HoldContent()
-	r.tasks.Go(func() {
-		defer release()
-		r.attempt("repair", func() error { return r.noteRescued(r.engine.RescueUnplaced(r.ctx, aside.Rescued(r.dir))) })
-	})
-}
-
-// dropRescued removes what was rescued, if that is safe.
-func (r *replica) dropRescued() error {
-	folder := aside.Rescued(r.dir)
-	_, err := os.Lstat(folder)
-	// The log is asked last: a replica goes on without a push only after that has called its repository damaged.
-	if errors.Is(err, fs.ErrNotExist) || !r.hasCaughtUp() || !r.settled() {
+func (f *feed) dropRescued(ctx context.Context, number uint32) error {
+	folder := aside.Rescued(f.shardDir(number))
+	files, err := os.ReadDir(folder) // Before the log is asked, which then knows of whatever these were rescued for.
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	kept, err := r.checkpoints(r.ctx)
-	if err != nil || kept.AnyDamaged || kept.Renewal != nil {
+	if err != nil {
 		return err
 	}
-	return os.RemoveAll(folder)
+	if whole, err := f.isWhole(ctx, number); !whole {
+		return err
+	}
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(folder, file.Name())))
+	}
+	_ = os.Remove(folder) // It fails if more has been rescued meanwhile.
+	return err
+}
+
+// isWhole reports whether no repository of a shard is damaged, or may be about to be called so. That takes good
+// checkpoints past the last loss, and a replica here, or else one elsewhere, that is waiting for nothing.
+func (f *feed) isWhole(ctx context.Context, number uint32) (bool, error) {
+	if h := (*f.hosted.Load())[number]; h != nil {
+		if r := h.provedReplica(); r == nil || r.holdsContent() || !r.settled() {
+			return false, nil
+		}
+	} else if err := f.awaitHandover(ctx, number); err != nil {
+		return false, err
+	}
+	log, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
+	if err != nil {
+		return false, err
+	}
+	return !log.Healing && log.Renewal == nil && log.LogFloor >= log.LastLoss, nil
 }

@@ -126,7 +126,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 
 // removeLeftovers removes the folders of a restore or a salvage that a crash has ended. They may be as large as the shard, and have deleted content.
 func (h *host) removeLeftovers() error {
-	return errors.Join(checkpoint.RemoveLeftovers(h.dir), os.RemoveAll(h.salvageDir()))
+	return errors.Join(checkpoint.RemoveLeftovers(h.dir), checkpoint.RemoveLeftovers(aside.Rescued(h.dir)), os.RemoveAll(h.salvageDir()))
 }
 
 // spares returns the folders that may have what the store's checkpoints have lost. A replica that had

@@ -73,6 +73,7 @@ func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.Comm
 		return err
 	}
 	defer saved.Release()
+	commit.Keep = filesToKeep(kept, saved.Files, nil)
 	// Nothing is inherited from checkpoints that are known to be damaged.
 	return h.upload(ctx, h.feed.Store, saved, kept.Head, &wire.Checkpoint{Id: kept.List[0].Id}, commit)
 }
@@ -119,11 +120,11 @@ func (h *host) markSome(ctx context.Context, repos []uint32) error {
 	return nil
 }
 
-// markAll marks every repository that may have files on the shard.
-func (h *host) markAll(ctx context.Context) error {
-	slog.Error("a shard has lost everything for good", "shard", h.number)
+// markAll marks every repository that may have files in a checkpoint.
+func (h *host) markAll(ctx context.Context, c *wire.Checkpoint) error {
+	slog.Error("a shard has lost all its checkpoints", "shard", h.number)
 	for after := uint32(0); ; {
-		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after})
+		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after, Through: c.LastRepo})
 		if err != nil || result.Repo == 0 {
 			return err
 		}
@@ -131,9 +132,14 @@ func (h *host) markAll(ctx context.Context) error {
 	}
 }
 
-// beginEmpty starts the shard afresh at the log's head.
+// beginEmpty starts the shard afresh at its older checkpoint, so that it still reads the bundles of later pushes.
 func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
-	if err := h.markAll(ctx); err != nil {
+	older := kept.List[len(kept.List)-1]
+	hash, err := h.feed.hashOf(ctx, older.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.markAll(ctx, older); err != nil {
 		return nil, err
 	}
 	if err := os.RemoveAll(dir); err != nil {
@@ -143,8 +149,8 @@ func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse
 	if err != nil {
 		return nil, err
 	}
-	head := shard.Position{Cluster: h.cluster, Shard: h.number, Epoch: kept.Head, Hash: kept.HeadHash}
-	if err := engine.Apply(shard.Step{Position: head}); err != nil {
+	start := shard.Position{Cluster: h.cluster, Shard: h.number, Epoch: older.Epoch, Hash: hash}
+	if err := engine.Apply(shard.Step{Position: start}); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
 	return engine, nil

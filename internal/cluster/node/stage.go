@@ -43,8 +43,6 @@ type staging struct {
 	failing atomic.Bool
 	// lostAt is an epoch by which the log had given it up, or zero.
 	lostAt atomic.Uint64
-	// unread says that some slice of it was passed over for that reason.
-	unread atomic.Bool
 	// lacks says that it was staged without some content that it names.
 	lacks atomic.Bool
 	// left counts the bundles to go. done is closed after the last.
@@ -118,9 +116,6 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	failures := 0
 	attempt := func() error {
 		if len(unread.unsettled()) == 0 {
-			for _, s := range shares {
-				s.unread.Store(true)
-			}
 			return nil
 		}
 		if err := lane.Acquire(ctx, weight); err != nil {

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
@@ -34,6 +36,18 @@ func shardOfFolder(name string) (shard uint32, ok bool) {
 	digits, ours := strings.CutPrefix(strings.TrimSuffix(name, filepath.Ext(name)), shardPrefix)
 	number, err := strconv.ParseUint(digits, 10, 32)
 	return uint32(number), ours && err == nil
+}
+
+// shardsIn returns the shards that have a folder in dir.
+func shardsIn(dir string) *roaring.Bitmap {
+	shards := roaring.New()
+	entries, _ := os.ReadDir(dir) // What can't be listed can't be lent or removed either.
+	for _, entry := range entries {
+		if number, ok := shardOfFolder(entry.Name()); ok {
+			shards.Add(number)
+		}
+	}
+	return shards
 }
 
 // startDroppingStrays repeats dropStrays until it succeeds. No other shard may be hosted until stop has returned.

@@ -84,7 +84,6 @@ func (r *replica) keep() {
 			r.attempt("check", r.checkFloor)
 		}
 		r.attempt("save", func() error { return r.save(r.ctx) })
-		r.attempt("repair", r.dropRescued)
 		turnHasCome := now.After(nextTurn)
 		if turnHasCome {
 			nextTurn = now.Add(r.checkpointEvery())

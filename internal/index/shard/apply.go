@@ -57,15 +57,14 @@ func (s *Shard) Apply(step Step) error {
 
 // advance moves progress and pending on. The caller holds write and mu.
 func (s *Shard) advance(step Step) {
-	keptAll := s.progress.keepsAll()
+	hadGap := s.progress.hasGap()
 	s.progress.Position = step.Position
 	s.progress.Horizon = max(s.progress.Horizon, step.Horizon)
 	for _, push := range step.Accepted {
 		s.pending[push.Seq] = push
 		s.progress.LastPush = max(s.progress.LastPush, push.Seq)
 	}
-	s.updateKeptFor(step)
-	s.auditDue = s.auditDue || keptAll && !s.progress.keepsAll()
+	s.auditDue = s.auditDue || hadGap && !s.progress.hasGap()
 	for _, seq := range step.Published {
 		delete(s.pending, seq)
 	}

@@ -164,6 +164,9 @@ func segmentsIn(folders ...string) iter.Seq[*segment.Segment] {
 	}
 }
 
+// HasContent reports whether a shard's file of this name is of any use in a donor.
+func HasContent(name string) bool { return filepath.Ext(name) == segmentExt }
+
 func segmentFiles(folders []string) (paths []disk.Path) {
 	for _, folder := range folders {
 		dir := disk.Local().Path(folder)
@@ -172,7 +175,7 @@ func segmentFiles(folders []string) (paths []disk.Path) {
 			slog.Warn("passing over a folder that might have had lost content", "reason", err)
 		}
 		for _, name := range names {
-			if filepath.Ext(name) == segmentExt {
+			if HasContent(name) {
 				paths = append(paths, dir.Join(name))
 			}
 		}

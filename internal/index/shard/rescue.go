@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,23 @@ func Rescue(ctx context.Context, old, replacement, target string) (blobs int, er
 	}
 	staying := openSegments(replacement)
 	defer staying.release()
-	return rescue(ctx, segmentsIn(old), staying.has, target)
+	for seg := range segmentsIn(old) {
+		var leaving []blob.ID
+		_ = locations.Guard(func() error { // What can't be listed can't be read either.
+			for doc := range seg.Len() {
+				if id := seg.Key(doc).ID; !staying.has(id) {
+					leaving = append(leaving, id)
+				}
+			}
+			return nil
+		})
+		copied, err := copyToDonor(ctx, sourceOf(seg), lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
+		blobs += copied
+		if err != nil {
+			return blobs, err
+		}
+	}
+	return blobs, nil
 }
 
 // RescueAll is Rescue for a folder that nothing replaces. It moves the segments, so old can't be opened afterwards.
@@ -46,25 +61,6 @@ func RescueAll(old, target string) error {
 	return durable.Sync(target)
 }
 
-// RescueUnplaced is Rescue for the shard's content that no location or staged push keeps. See HoldContent.
-func (s *Shard) RescueUnplaced(ctx context.Context, target string) (blobs int, err error) {
-	err = s.call(ctx, func(ctx context.Context) error {
-		snap, err := s.snapshot()
-		if err != nil {
-			return err
-		}
-		defer snap.Release()
-		var spans locations.Spans
-		isKept := func(id blob.ID) bool {
-			spans = snap.stack.Find(id, spans)
-			return spans.Tiers() != 0 || s.isPinned(id)
-		}
-		blobs, err = rescue(ctx, slices.Values(snap.segments()), isKept, target)
-		return err
-	})
-	return blobs, err
-}
-
 // RescueFrom copies into the donor folder target what a lender has of some blobs, unless the shard or one of its donors has it.
 func (s *Shard) RescueFrom(ctx context.Context, lender Lender, ids []blob.ID, donors []string, target string) (blobs int, err error) {
 	snap, err := s.snapshot()
@@ -85,33 +81,6 @@ func (s *Shard) RescueFrom(ctx context.Context, lender Lender, ids []blob.ID, do
 		return 0, err
 	}
 	return copyToDonor(ctx, lender.read, lackedBy(ctx, segmentFiles(donors), lacking), target)
-}
-
-func (s *Shard) isPinned(id blob.ID) bool {
-	s.write.Lock()
-	defer s.write.Unlock()
-	return s.pins[id] > 0
-}
-
-// rescue copies the blobs of some segments that don't stay, unless they can be read from target.
-func rescue(ctx context.Context, from iter.Seq[*segment.Segment], stays func(blob.ID) bool, target string) (blobs int, err error) {
-	for seg := range from {
-		var leaving []blob.ID
-		_ = locations.Guard(func() error { // What can't be listed can't be read either.
-			for doc := range seg.Len() {
-				if id := seg.Key(doc).ID; !stays(id) {
-					leaving = append(leaving, id)
-				}
-			}
-			return nil
-		})
-		copied, err := copyToDonor(ctx, sourceOf(seg), lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
-		blobs += copied
-		if err != nil {
-			return blobs, err
-		}
-	}
-	return blobs, nil
 }
 
 // lackedBy returns readers of those blobs that can't be read from some segments now. It opens each anew, so that no cache answers for a disk.

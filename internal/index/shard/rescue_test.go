@@ -91,16 +91,10 @@ func TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld(t *testing.T) {
 	s := w.open(w.checkpoint(w.shards[0]))
 	release := s.HoldContent()
 	w.settle(s)
-	target := t.TempDir()
-	rescued, err := s.RescueUnplaced(t.Context(), target)
-	require.NoError(t, err)
-	require.Equal(t, 1, rescued)
+	require.EqualValues(t, 2, s.Stats().Blobs)
 	release()
 	w.settle(s)
 	require.EqualValues(t, 1, s.Stats().Blobs)
-	found, err := FindInDonors(t.Context(), []string{target}, []blob.ID{blob.ID(p.ops[0].Blob)})
-	require.NoError(t, err)
-	require.Len(t, found, 1)
 }
 
 func TestAPushBorrowsWhatATwinAndItsDonorsHave(t *testing.T) {

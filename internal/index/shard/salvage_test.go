@@ -120,58 +120,25 @@ func TestAPushBorrowsTheContentThatAnotherFolderHas(t *testing.T) {
 	require.Equal(t, []string{"1:b.bin"}, w.find("is:binary", admin))
 }
 
-func TestAllContentIsKeptForASkippedPushUntilItsRepositoryIsHealedOrDeleted(t *testing.T) {
-	for name, end := range map[string]func(*Step){
-		"healed":  func(step *Step) { step.Cleared = []uint32{2} },
-		"deleted": func(step *Step) { step.Access = []*wire.AccessChange{{Repo: 2}} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			const named = "alpha\n"
-			w := newWorld(t, 1)
-			w.push(1, map[string]string{"named.go": named})
-			w.setWord(2, public)
-			skipped := w.newPush(2, nil)
-			w.shards[0].KeepAllFor(skipped.Push)
-			w.apply(&wire.Update{Accepted: []*wire.Push{skipped.Push}, Published: []uint64{skipped.Seq}})
-			w.push(1, map[string]string{"named.go": deleted})
-			w.shards[0] = w.open(w.checkpoint(w.shards[0]))
-			w.expire()
-			w.settle(w.shards[0])
-
-			id, _ := blob.Hash([]byte(named))
-			found := func(anywhere bool) int {
-				blobs, err := w.shards[0].Lookup(t.Context(), &wire.LookupRequest{Epoch: w.epoch(), Wants: []*wire.Want{{Blob: id[:]}}, Anywhere: anywhere}, nil)
-				require.NoError(t, err)
-				return len(blobs)
-			}
-			require.Equal(t, 1, found(true))
-			require.Zero(t, found(false), "only a refill may name it")
-
-			w.append(&wire.Update{})
-			step := stepOf(w.log[w.epoch()-1], 0)
-			end(&step)
-			require.NoError(t, w.shards[0].Apply(step))
-			w.settle(w.shards[0])
-			require.Zero(t, w.shards[0].Stats().Blobs)
-		})
-	}
-}
-
-func TestContentIsKeptForLaterPushesUntilTheHorizonReachesALoss(t *testing.T) {
+func TestHeldContentOutlivesItsLocationsAndServesOnlyARefill(t *testing.T) {
+	const named = "alpha\n"
 	w := newWorld(t, 1)
-	w.push(1, map[string]string{"named.go": "alpha\n"})
-	w.setWord(2, public)
-	skipped := w.newPush(2, nil)
-	lostAt := w.epoch() + 10
-	w.shards[0].KeepAllUntil(skipped.Push, lostAt)
-	w.apply(&wire.Update{Accepted: []*wire.Push{skipped.Push}, Published: []uint64{skipped.Seq}})
+	w.push(1, map[string]string{"named.go": named})
+	release := w.shards[0].HoldContent()
 	w.push(1, map[string]string{"named.go": deleted})
-	w.shards[0] = w.open(w.checkpoint(w.shards[0]))
-	for w.horizon < lostAt {
-		w.settle(w.shards[0])
-		require.EqualValues(t, 1, w.shards[0].Stats().Blobs)
-		w.expire()
+	w.expire()
+	w.settle(w.shards[0])
+
+	id, _ := blob.Hash([]byte(named))
+	found := func(anywhere bool) int {
+		blobs, err := w.shards[0].Lookup(t.Context(), &wire.LookupRequest{Epoch: w.epoch(), Wants: []*wire.Want{{Blob: id[:]}}, Anywhere: anywhere}, nil)
+		require.NoError(t, err)
+		return len(blobs)
 	}
+	require.Equal(t, 1, found(true))
+	require.Zero(t, found(false), "only a refill may name it")
+
+	release()
 	w.settle(w.shards[0])
 	require.Zero(t, w.shards[0].Stats().Blobs)
 }

@@ -64,10 +64,6 @@ type progress struct {
 	Floor uint64
 	// LastPush is the newest push accepted. One up to it that isn't pending is over.
 	LastPush uint64
-	// KeptFor lists the damaged repositories that may need any of the shard's content. It is copied before a change.
-	KeptFor []uint32 `json:",omitempty"`
-	// KeptUntil is the epoch that Horizon must reach before content is dropped again, after a push was passed over unread.
-	KeptUntil uint64 `json:",omitzero"`
 }
 
 // hasGap reports whether the runs are in doubt for some epochs that the log still keeps. A salvage drops

@@ -48,10 +48,6 @@ type stagedPush struct {
 	pins map[blob.ID]struct{}
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
 	awaited map[blob.ID]bool
-	// keepsAll is set by KeepAllFor. Under Shard.write.
-	keepsAll bool
-	// keepsUntil is set by KeepAllUntil. Under Shard.write.
-	keepsUntil uint64
 
 	// packing is held while its events are made into runs, and mu only briefly.
 	packing sync.Mutex

@@ -61,31 +61,41 @@ func Salvage(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spar
 // checkpoint lists under that name, and returns how many it replaced. It is for
 // folders in which a name always means the same bytes.
 func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, dir string, needs func(name string) bool) (mended int, err error) {
-	scratch := filepath.Clean(dir) + partialSuffix
-	defer os.RemoveAll(scratch)
 	good := map[string]bool{}
 	for _, c := range kept {
 		for _, file := range c.Files {
-			path := filepath.Join(dir, file.Name)
-			if good[file.Name] || !needs(file.Name) || holds(path, file) {
+			if good[file.Name] || !needs(file.Name) || holds(filepath.Join(dir, file.Name), file) {
 				good[file.Name] = true
 				continue
 			}
-			_, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, nil, scratch)
-			if errors.Is(err, ErrDamaged) || errors.Is(err, objstore.ErrUnread) {
-				continue
-			}
-			if err == nil {
-				err = os.Rename(filepath.Join(scratch, file.Name), path)
-			}
+			had, err := Fetch(ctx, store, file, dir)
 			if err != nil {
 				return mended, err
 			}
-			good[file.Name] = true
-			mended++
+			if had {
+				good[file.Name] = true
+				mended++
+			}
 		}
 	}
-	return mended, durable.Sync(dir)
+	return mended, nil
+}
+
+// Fetch makes sure that dir has a checkpoint's file, durably. It reports false, and changes nothing, if neither dir nor the store has it whole.
+func Fetch(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, dir string) (had bool, err error) {
+	scratch := filepath.Clean(dir) + partialSuffix
+	defer os.RemoveAll(scratch)
+	_, err = fetchAll(ctx, store, []*wire.CheckpointFile{file}, []string{dir}, scratch)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, objstore.ErrUnread) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if err := os.Rename(filepath.Join(scratch, file.Name), filepath.Join(dir, file.Name)); err != nil {
+		return false, err
+	}
+	return true, durable.Sync(dir)
 }
 
 // assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.

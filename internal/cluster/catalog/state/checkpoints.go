@@ -18,10 +18,12 @@ func checkpointKey(shard *uint32) key {
 }
 
 // Checkpoints returns a shard's checkpoints, or with nil the catalog's, newest first.
-func (v *View) Checkpoints(shard *uint32) []*wire.Checkpoint {
-	kept := &wire.Checkpoints{}
-	v.get(checkpointKey(shard), kept)
-	return kept.List
+func (v *View) Checkpoints(shard *uint32) []*wire.Checkpoint { return v.checkpointsRow(shard).List }
+
+func (v *View) checkpointsRow(shard *uint32) *wire.Checkpoints {
+	row := &wire.Checkpoints{}
+	v.get(checkpointKey(shard), row)
+	return row
 }
 
 // CheckpointsAfter returns the checkpoints that would be kept after c, or why c would be refused.
@@ -65,6 +67,7 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	if err != nil {
 		return err
 	}
+	kept.KeptFiles = t.keepFiles(c)
 	t.moveHolds(t.Checkpoints(c.Shard)[len(kept.List)-1:], kept.List[0])
 	if t.since(2) && c.Shard != nil {
 		kept.List[0].LastRepo = t.meta.LastRepo

@@ -41,6 +41,8 @@ type damagedSet struct {
 	repos   *roaring.Bitmap
 	encoded *wire.RepoSet
 	names   atomic.Pointer[nameCache]
+	// shards are those that may have their files.
+	shards atomic.Pointer[roaring.Bitmap]
 }
 
 // nameCache holds the names of repositories, by id, for the searches that begin between two entries.
@@ -98,6 +100,27 @@ func encodeRepos(repos *roaring.Bitmap) *wire.RepoSet {
 // Damaged reports whether a repository is withheld at an epoch because it has lost data.
 func (v *View) Damaged(repo uint32, epoch uint64) bool {
 	return v.damage.current.Contains(repo) || slices.ContainsFunc(v.damage.healedAfter(epoch), func(h healing) bool { return h.repo == repo })
+}
+
+// isHealing reports whether a shard must keep all its content, since its locations may not tell what is needed.
+//
+// That holds while a damaged repository may have files on it. A push of any other repository may name content that it found
+// live in such a one, up to the loss or the healing. It is published before the snapshot horizon passes that, so all shards wait until then.
+func (v *View) isHealing(shard uint32) bool {
+	horizon := v.meta.SnapshotHorizon
+	if horizon < v.meta.LastLoss || len(v.damage.healedAfter(horizon)) > 0 {
+		return true
+	}
+	damaged := v.damage.at(horizon)
+	shards := damaged.shards.Load()
+	if shards == nil {
+		shards = roaring.New()
+		for repo := range roaring.Values(damaged.repos) {
+			shards.Or(ShardsOf(v.briefRepo(repo, now)).In(v.meta.Cluster.Live()))
+		}
+		damaged.shards.Store(shards)
+	}
+	return shards.Contains(shard)
 }
 
 // DamagedRepos counts the repositories that are withheld from first pages, and names the first.

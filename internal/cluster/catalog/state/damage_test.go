@@ -87,7 +87,7 @@ func (h *history) pushBundle(name string, commit *wire.Commit) *wire.LostPush {
 	before, bundle := h.repo(name), h.newObject("bundle")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 		Name: name, Repo: before.Id, PushNumber: before.Acknowledged.GetNumber(), Commit: commit, Replaces: commit.RefillOf != 0,
-		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)), SelfContained: true,
+		Bundles: []*wire.BundleRef{{Object: bundle, Salt: 7}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
 	}}})
 	return &wire.LostPush{Seq: h.Meta().LastPush, Repo: before.Id, Bundles: []string{bundle}}
 }
@@ -173,17 +173,47 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	}
 }
 
-func TestADeletedRepositorysBundleLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
-	knownbug.Expect(t, "a deleted repository's bundle that was given up stays in the store while any other repository is damaged")
+func TestAShardIsHealingUntilTheHorizonPassesTheEndOfItsDamage(t *testing.T) {
 	h := newHistory(t)
-	h.write(&wire.Batch{}, setPublic("o/deleted"), setPublic("o/damaged"))
-	deleted, damaged := h.pushBundle("o/deleted", &wire.Commit{Id: "c1"}), h.pushBundle("o/damaged", &wire.Commit{Id: "c1"})
-	h.write(&wire.Batch{Publish: []uint64{deleted.Seq, damaged.Seq}, LostPushes: []*wire.LostPush{deleted, damaged}})
-	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}})
-	for range 3 {
-		h.passFloor()
+	healing := func(shard uint32) (is bool) {
+		h.view(func(v *View) { is = v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).Healing })
+		return is
 	}
-	h.view(func(v *View) { require.False(t, v.held(deleted.Bundles[0])) })
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
+	require.False(t, healing(0))
+	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
+	h.forgetThePast()
+	require.True(t, healing(0))
+	require.False(t, healing(1), "the repository has no file there")
+
+	h.publish(h.pushBundle("o/r", &wire.Commit{Id: "c1", RefillOf: 1}).Seq)
+	require.True(t, healing(0))
+	h.forgetThePast()
+	require.False(t, healing(0))
+}
+
+func TestAnEarlierCheckpointsFileIsHeldForAsLongAsEachNewOneAsks(t *testing.T) {
+	h := newHistory(t)
+	shard := uint32(0)
+	lost := &wire.CheckpointFile{Name: "lost", Parts: []string{h.newObject("part"), h.newObject("part")}}
+	other := &wire.CheckpointFile{Name: "other", Parts: []string{h.newObject("part")}}
+	h.commit(shard, lost, other)
+	for range 3 {
+		next := &wire.Checkpoint{Id: h.newObject("id"), Epoch: h.Meta().Epoch}
+		h.view(func(v *View) { next.Parent = v.Checkpoints(&shard)[0].Id })
+		commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: next, Keep: []string{lost.ID(), "no file's id"}}
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+		h.passHorizons()
+	}
+	h.view(func(v *View) {
+		require.Len(t, v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).KeptFiles, 1)
+		require.True(t, v.IsOnlyKeptForRefill(lost.Parts[1]))
+		require.False(t, v.held(other.ID()))
+	})
+	h.commit(shard)
+	h.passHorizons()
+	h.view(func(v *View) { require.Subset(t, v.Garbage("", 10), lost.Parts) })
 }
 
 func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {

@@ -99,8 +99,40 @@ func (v *View) isKeptForRefill(bundle string) bool {
 	return false
 }
 
-// IsOnlyKeptForRefill reports whether a bundle is held, though no shard will read it again.
-func (v *View) IsOnlyKeptForRefill(bundle string) bool {
-	_, heldForShards := v.bytes(holdsOn(bundle))
-	return !heldForShards && v.held(bundle)
+// IsOnlyKeptForRefill reports whether an object is held, though no shard needs it, and it may be gone.
+func (v *View) IsOnlyKeptForRefill(object string) bool {
+	_, heldForShards := v.bytes(holdsOn(object))
+	return !heldForShards && v.held(object)
+}
+
+// keepFiles holds the earlier files that a shard's new checkpoint asks for, lets go of the other kept ones, and returns the first.
+func (t *txn) keepFiles(c *wire.CommitCheckpoint) (kept []*wire.CheckpointFile) {
+	before := t.checkpointsRow(c.Shard)
+	wanted := map[string]bool{}
+	for _, id := range c.Keep {
+		wanted[id] = true
+	}
+	for _, file := range before.KeptFiles {
+		if wanted[file.ID()] {
+			delete(wanted, file.ID())
+			kept = append(kept, file)
+			continue
+		}
+		for _, part := range file.Parts {
+			t.later(tableAtHorizon, choreRelease, holdsOn(part).id(c.GetShard()))
+		}
+	}
+	for _, earlier := range before.List {
+		for _, file := range earlier.Files {
+			if !wanted[file.ID()] {
+				continue
+			}
+			delete(wanted, file.ID())
+			kept = append(kept, file)
+			for _, part := range file.Parts {
+				t.hold(holdsOn(part).id(c.GetShard()), &wire.Hold{})
+			}
+		}
+	}
+	return kept
 }

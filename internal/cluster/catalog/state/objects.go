@@ -75,7 +75,7 @@ func (t *txn) release(k key) {
 	t.delete(k)
 	object, run, _ := bytes.Cut(k[1:], []byte{0})
 	switch {
-	case len(run) == 0: // Any other row is that of a bundle that is kept for a refill, and the list is only a hint.
+	case len(run) == 0: // Any other row is that of an object that is kept for a refill, and the list is only a hint.
 		t.noteGarbage(string(object))
 	case hold.ObjectSize == 0:
 		t.noteIfGarbage(string(object))

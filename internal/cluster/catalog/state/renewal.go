@@ -35,11 +35,11 @@ const maxHashesSent = 1 << 18
 
 // GetCheckpoints tells a replica what it can restore from, and what it may go on without.
 func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
-	kept := v.Checkpoints(&req.Shard)
+	row := v.checkpointsRow(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
-		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
+		List: row.List, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(row.List), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
-		AnyDamaged: !v.damage.current.IsEmpty(),
+		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles,
 	}
 	if v.meta.Format >= 4 {
 		resp.HeadWriter = archive.WriterOf(v.meta.Leader)
