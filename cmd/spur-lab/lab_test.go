@@ -87,6 +87,7 @@ func TestScaleFailuresInMiniature(t *testing.T) {
 	require.Contains(t, l.onCluster("scenario shared --seed 1 --repeats 2 --kill"), "exported 75 locations")
 	require.Contains(t, l.onCluster("scenario empty --seed 1 --locations 6000 --repeats 2"), "exported 5998 locations")
 	require.Contains(t, l.onCluster("scenario force-push --seed 1 --before 1s --searches 20 --pushes 10 --access-changes 0 --repeats 2 --kill"), "none mixed them")
+	require.Contains(t, l.onCluster("scenario huge-settings --seed 1 --phase 500ms --searches 20 --pushes 4"), "turning public took")
 }
 
 func TestBurstsInMiniature(t *testing.T) {
@@ -95,6 +96,13 @@ func TestBurstsInMiniature(t *testing.T) {
 	const traffic = " --seed 1 --phase 500ms --searches 10 --pushes 4 --access-changes 0"
 	require.Contains(t, l.onCluster("scenario burst"+traffic), "that burst got")
 	require.Contains(t, l.onCluster("scenario minified"+traffic), "a search for its last function takes")
+}
+
+func TestFloodsOfPushesInMiniature(t *testing.T) {
+	l, _ := newLab(t, "--shards", "4", "--nodes", "2", "--restart-after", "200ms")
+	l.onCluster(smallCorpus)
+	require.Contains(t, l.onCluster("scenario push-flood --seed 1 --phase 1s --searches 10 --pushes 20 --access-changes 0 --copied-files 3 --kill"), "the flood got")
+	require.Contains(t, l.onCluster("scenario tiny-pushes --seed 1 --phase 1s --connections 20"), "pushes/s accepted")
 }
 
 func TestBenchChecksAnswersAgainstAScan(t *testing.T) {

@@ -46,6 +46,10 @@ type Traffic struct {
 	Burst Burst
 	// Saturate is how many clients send ordinary searches without pause, to find what a cluster can do.
 	Saturate int
+	// CopiedFiles, if it isn't 0, makes each push a new repository of so many files whose content is stored already.
+	CopiedFiles int
+	// TinyPushers is how many clients create repositories of one small file without pause.
+	TinyPushers int
 }
 
 // Burst is a time of more traffic, counted from the start.
@@ -130,6 +134,10 @@ type event func(ctx context.Context, random *rand.Rand, due time.Time)
 // requests in flight. It has one caller at a time.
 func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	p.evenUsers = t.EvenUsers
+	push := p.push
+	if t.CopiedFiles > 0 {
+		push = p.pushCopies(t.CopiedFiles, p.filesToCopy())
+	}
 	start := time.Now().Add(leadTime)
 	ctx, cancel := context.WithDeadline(ctx, start.Add(t.Duration))
 	defer cancel()
@@ -146,7 +154,7 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	}
 	play(ClassOrdinary, p.ordinarySearch, searches)
 	play(queries.RegexWeak, p.weakSearch, func(at time.Duration) float64 { return t.WeakShare * searches(at) })
-	play(ClassPush, p.push, func(at time.Duration) float64 { return t.Pushes * t.Burst.factor(at, t.Burst.Pushes) })
+	play(ClassPush, push, func(at time.Duration) float64 { return t.Pushes * t.Burst.factor(at, t.Burst.Pushes) })
 	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.AccessChanges / 2 })
 	for i := 0; i < t.Flood && p.part.index == 0; i++ {
 		random := fork(p.random)
@@ -157,6 +165,14 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 		all.Go(func() {
 			for ctx.Err() == nil {
 				p.search(context.WithoutCancel(ctx), p.nextSearch(random), time.Now())
+			}
+		})
+	}
+	for range t.TinyPushers {
+		random, pushTiny := fork(p.random), p.pushCopies(1, []string{"tiny\n", "small\n", "little\n", "slight\n", "short\n", "brief\n", "wee\n", "minute\n"})
+		all.Go(func() {
+			for ctx.Err() == nil {
+				pushTiny(context.WithoutCancel(ctx), random, time.Now())
 			}
 		})
 	}

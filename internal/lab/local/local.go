@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -143,4 +144,15 @@ func Ready(ctx context.Context, url string) error {
 func (c *Cluster) Stop() {
 	_ = c.up.Process.Signal(syscall.SIGTERM) // It fails only if it has exited already.
 	<-c.exited
+}
+
+// MostSegments returns how many segments the replica with the most has on its disk, in the cluster whose data folder is dir.
+func MostSegments(dir string) (most int) {
+	paths, _ := fs.Glob(os.DirFS(dir), "*/shard-*/*.seg") // The pattern is valid.
+	counts := map[string]int{}
+	for _, path := range paths {
+		counts[filepath.Dir(path)]++
+		most = max(most, counts[filepath.Dir(path)])
+	}
+	return most
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/local"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	maxRewrite = 2 * time.Hour
 )
 
+var errNoMonorepo = errors.New("the corpus has no monorepo; load one with --monorepo-files")
+
 // rewrite is a force-push in progress.
 type rewrite struct {
 	*Stage
@@ -32,12 +35,14 @@ type rewrite struct {
 	revision int
 	// acknowledged is nil until then.
 	acknowledged atomic.Pointer[time.Time]
+	// segments is the most that watch has seen in one replica's folder.
+	segments int
 }
 
 // ForcePush plays traffic alone, and then during a push that rewrites every file of the monorepo.
 func (s *Stage) ForcePush(ctx context.Context, traffic load.Traffic) error {
 	if s.Corpus.MonorepoFiles == 0 {
-		return errors.New("the corpus has no monorepo; load one with --monorepo-files")
+		return errNoMonorepo
 	}
 	base, err := s.Revision(ctx, corpus.MonorepoName)
 	if err != nil {
@@ -49,7 +54,7 @@ func (s *Stage) ForcePush(ctx context.Context, traffic load.Traffic) error {
 	r := &rewrite{Stage: s, repo: s.Corpus.Monorepo(), revision: base + 1}
 	before := s.Play(ctx, traffic)
 
-	stop := s.watchMemory()
+	began, stop := time.Now(), s.watchMemory()
 	defer stop()
 	group, running := errgroup.WithContext(ctx)
 	playing, stopPlaying := context.WithCancel(running)
@@ -72,10 +77,12 @@ func (s *Stage) ForcePush(ctx context.Context, traffic load.Traffic) error {
 	p99 := func(run load.Run, class string) float64 { return load.Summarize(run.Samples, class).MS(0.99) }
 	s.within(2, "search p99", p99(during, load.ClassOrdinary), "before", p99(before, load.ClassOrdinary))
 	s.noteRefusals(during)
+	s.notePushes(during, began)
 	s.goal(p99(during, load.ClassSearchable) <= 5000, "other pushes are searchable in %s ms at p99, and were in %s before (goal 5000)",
 		load.Number(p99(during, load.ClassSearchable)), load.Number(p99(before, load.ClassSearchable)))
 	if peak := stop(); len(peak) > 0 {
 		s.goal(peak["gateway"] < 1000, "%v (goal under 1000 for the gateway)", peak)
+		s.goal(r.segments <= 20, "a replica had up to %d segments on its disk (goal 20)", r.segments)
 	}
 	return r.timeSmallPushes(ctx)
 }
@@ -116,6 +123,7 @@ func (r *rewrite) watch(ctx context.Context) error {
 	var old, fresh, lagging, failed int
 	var switched time.Time
 	for ; fresh < confirmations || r.acknowledged.Load() == nil; time.Sleep(watchEvery) {
+		r.segments = max(r.segments, local.MostSegments(r.Data))
 		search := load.RevisionSearch(r.repo, r.revision-1+min(fresh, 1))
 		search.Readable, search.Limit = load.Stranger, api.MaxLimit
 		acknowledged := r.acknowledged.Load()
