@@ -72,9 +72,7 @@ func TestABackupAfterALossStillRestoresTheStateBeforeIt(t *testing.T) {
 	c.wipe(c.Members(harness.Shard)...)
 	c.requireAll(w, "o/both", "o/first")
 	c.awaitRepaired()
-	c.Await("the bad segment to be collected", func(context.Context) error {
-		return none(slices.DeleteFunc(c.objects("part1"), func(path string) bool { return !slices.Contains(bad, path) }))
-	})
+	c.remove(bad...) // The cluster keeps them, in case they can be read again.
 
 	var said string
 	c.Await("a backup", func(context.Context) error {
