@@ -45,7 +45,7 @@ Between them, pushes delete files and copy others by id, and the log's floor pas
 
     go test -tags stress ./test/repair -run NoHistory -histories 16 -parallel 16
 
-`TestACheckpointThatWasAbsentDuringARestore…` and `TestADamagedRepositorysGoodFilesOutlive…` fail on d26cf91. One older test waited for a bad segment to be collected while its repositories were damaged, which was the third bug. It now removes that segment itself.
+`TestACheckpointThatWasAbsentDuringARestore…` and `TestADamagedRepositorysGoodFilesOutlive…` fail on d26cf91, and so do all of the first four seeds. One older test waited for a bad segment to be collected while its repositories were damaged, which was the third bug. It now removes that segment itself.
 
 ## Cost, and what is left
 

@@ -5,8 +5,8 @@ package local
 import (
 	"context"
 	"fmt"
-	"net"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"

@@ -193,6 +193,14 @@ func TestAShardIsHealingUntilTheHorizonPassesTheEndOfItsDamage(t *testing.T) {
 	require.False(t, healing(0))
 }
 
+// commitKeeping commits an empty checkpoint that keeps some earlier files.
+func (h *history) commitKeeping(shard uint32, ids ...string) {
+	next := &wire.Checkpoint{Id: h.newObject("id"), Epoch: h.Meta().Epoch}
+	h.view(func(v *View) { next.Parent = v.Checkpoints(&shard)[0].Id })
+	commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: next, Keep: ids}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+}
+
 func TestAnEarlierCheckpointsFileIsHeldForAsLongAsEachNewOneAsks(t *testing.T) {
 	h := newHistory(t)
 	shard := uint32(0)
@@ -200,10 +208,7 @@ func TestAnEarlierCheckpointsFileIsHeldForAsLongAsEachNewOneAsks(t *testing.T) {
 	other := &wire.CheckpointFile{Name: "other", Parts: []string{h.newObject("part")}}
 	h.commit(shard, lost, other)
 	for range 3 {
-		next := &wire.Checkpoint{Id: h.newObject("id"), Epoch: h.Meta().Epoch}
-		h.view(func(v *View) { next.Parent = v.Checkpoints(&shard)[0].Id })
-		commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: next, Keep: []string{lost.ID(), "no file's id"}}
-		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+		h.commitKeeping(shard, lost.ID(), "no file's id")
 		h.passHorizons()
 	}
 	h.view(func(v *View) {

@@ -19,6 +19,9 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 
 // useNewestFormat writes entries that use what the newest format has added.
 func useNewestFormat(h *history) {
+	lost := &wire.CheckpointFile{Name: "lost", Parts: []string{h.newObject("part")}}
+	h.commit(1, lost)
+	h.commitKeeping(1, lost.ID())
 	h.write(&wire.Batch{}, setPublic("five/r"))
 	h.publish(h.push("five/r", "c1", 0))
 	h.write(&wire.Batch{}, setOrigin("five/r", everyDetail))
