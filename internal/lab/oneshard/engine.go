@@ -138,9 +138,9 @@ func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, err
 		}
 		digest := xxhash.New()
 		for _, hit := range found.Hits {
-			fmt.Fprintln(digest, hit.Key, hit.File.GetLines(), hit.File.GetMoreLines(), hit.File.GetMoreLocations())
+			fmt.Fprintf(digest, "%v %v %v %v\n", hit.Key, hit.File.GetLines(), hit.File.GetMoreLines(), hit.File.GetMoreLocations())
 			for _, at := range hit.File.GetLocations() {
-				fmt.Fprintln(digest, at.Repo, at.Path, at.Language)
+				fmt.Fprintf(digest, "%v %v %v\n", at.Repo, at.Path, at.Language)
 			}
 		}
 		if i%countEvery == 0 {
