@@ -492,6 +492,22 @@ components:
     Snapshot: {type: string, description: "That of an earlier answer. The default is the newest. It carries no rights."}
     Suggestion: {type: string, description: A whole query that is likely what was meant.}
     Source: {type: string, description: "Where a repository's files come from. It is opaque to Spur."}
+    Origin:
+      type: object
+      description: A source, with what Spur's own clients know of it. A write gives either this or source.
+      required: [place]
+      properties:
+        place: {$ref: "#/components/schemas/Source"}
+        host_id: {type: string, description: "The host's number for the repository, in decimal."}
+        host_created: {type: integer, description: The Unix time at which the host made it.}
+        sync: {type: string, description: "Identifies the list, folder or URL from which spur sync pushed."}
+        runner: {type: string, description: Identifies that sync's machine.}
+        former: {type: boolean, description: The place now holds another repository.}
+        remote_closed_ms: {type: integer, description: When a sync found that the remote needs a login.}
+        host_closed_ms: {type: integer, description: When a sync heard the host call it private.}
+        closed_epoch: {type: integer, description: The cluster's epoch when a sync last vouched for those two.}
+        held: {type: string, description: The commit that it had when it was last emptied.}
+        branch: {type: string, description: A hash of the indexed branch's name.}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 
@@ -505,7 +521,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch, other_source,
+          enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch, other_source, has_readers,
                  snapshot_expired, changed, too_large, too_broad, missing_blobs, rate_limited, unavailable]
         message: {type: string, minLength: 1}
         hint: {type: string, minLength: 1, description: What to do next.}
@@ -738,7 +754,9 @@ components:
         full: {type: boolean, description: The lines are the whole tree.}
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
         source: {$ref: "#/components/schemas/Source"}
+        origin: {$ref: "#/components/schemas/Origin"}
         take_over: {type: boolean, description: Replace a repository that has another source.}
+        guess: {type: boolean, description: Refuse the push if the repository is public or has readers as it lands.}
     PushLine:
       type: object
       description: A path, its attributes if it has any, and exactly one of the other fields.
@@ -782,6 +800,7 @@ components:
         fork: {type: boolean}
         archived: {type: boolean}
         source: {$ref: "#/components/schemas/Source"}
+        origin: {$ref: "#/components/schemas/Origin"}
         web_url: {$ref: "#/components/schemas/WebURL"}
     WebURL:
       type: string
@@ -865,6 +884,7 @@ components:
       properties:
         name: {type: string}
         source: {type: string, description: What it had when it lost the name.}
+        origin: {$ref: "#/components/schemas/Origin"}
         commit: {type: string, description: Its acknowledged commit then.}
         deleted: {type: boolean}
         current_name: {type: string, description: "Absent after a deletion, and if the caller's token can't push there."}
