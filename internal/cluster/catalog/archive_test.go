@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -169,11 +170,11 @@ func TestWritesGoOnWithoutTheStoreAfterTheLeaderHasStopped(t *testing.T) {
 func TestWritesGoOnWhileTheStoreIsFullAndTheArchiveCatchesUp(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.storeFull.Store(true)
-		c.create(nil, 2*maxRecent) // Most of these must come from the log again.
+		c.create(nil, 2*archiver.MaxRecent) // Most of these must come from the log again.
 		c.storeFull.Store(false)
 		time.Sleep(2 * archiveEvery)
 		repos, _ := recoverable(t, c.copyOfStore())
-		require.Equal(t, uint64(2*maxRecent), repos)
+		require.Equal(t, uint64(2*archiver.MaxRecent), repos)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/store/archive"
 )
 
@@ -28,7 +29,7 @@ func (r *replica) watchBackups() {
 			continue
 		}
 		term, due = r.termStart.Load(), time.Now().Add(min(receiptsEvery, r.CheckpointEvery))
-		noteFailure(r.ctx, "collect", r.readReceipts(r.ctx))
+		janitor.NoteFailure(r.ctx, "collect", r.readReceipts(r.ctx))
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/pacing"
@@ -148,7 +149,8 @@ type replica struct {
 	scrubClaim scrubClaim
 	rebuilds   rebuilds
 
-	archiver archiver
+	archiver *archiver.Archiver
+	own      ownStore
 	// termStart is the first epoch of this replica's latest term as the leader.
 	termStart atomic.Uint64
 	// storeChecked is set once the store is known not to be ahead of the log.
@@ -198,6 +200,7 @@ func (s *Server) runReplica(running context.Context) error {
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst), checks: checks{byID: map[string]*check{}},
 	}
+	r.archiver = archiver.New(r.Log, r.Store, r.name)
 	var loops sync.WaitGroup
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
@@ -250,7 +253,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.fail(err)
 		return err
 	}
-	r.archiver.recent.add(entry)
+	r.archiver.Note(entry)
 	now, meta := time.Now(), r.state.Meta()
 	r.mu.Lock()
 	if leads := meta.Leader == r.name; leads != r.leading {
@@ -259,8 +262,8 @@ func (r *replica) apply(entry log.Entry) error {
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
 		r.ailment.beginTerm(now)
-		r.archiver.unlogged.Store(nil)
-		r.archiver.seen.forget()
+		r.own.unlogged.Store(nil)
+		r.own.seen.forget()
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)

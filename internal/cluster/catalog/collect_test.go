@@ -1,17 +1,13 @@
 package catalog
 
 import (
-	"context"
-	"os"
-	"strings"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -29,7 +25,7 @@ func (c *cluster) replaceTrees(pushes int) (objects []string) {
 
 func (m *member) garbage() (names []string) {
 	require.NoError(m.t, m.server.Load().live.Load().read(func(v *state.View) error {
-		names = v.Garbage("", deletesPerCheck)
+		names = v.Garbage("", math.MaxInt)
 		return nil
 	}))
 	return names
@@ -76,50 +72,4 @@ func TestAnObjectThatIsHeldAgainIsNotCollected(t *testing.T) {
 		require.Contains(t, c.store.Names(), first)
 		require.NotContains(t, c.members[0].garbage(), first)
 	})
-}
-
-// BenchmarkDeletes deletes objects of 20 KB from a real store, as the collector does and 8 at a time.
-//
-//	.ci/with-garage go test ./internal/cluster/catalog -run - -bench Deletes -benchtime 10000x
-func BenchmarkDeletes(b *testing.B) {
-	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
-	if endpoints == "" {
-		b.Skip("run under .ci/with-garage")
-	}
-	store, err := objstore.OpenS3(objstore.S3Config{
-		Endpoints: strings.Split(endpoints, ","), Bucket: os.Getenv("SPUR_TEST_S3_BUCKET"), Region: "us-east-1",
-		AccessKey: os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), SecretKey: os.Getenv("SPUR_TEST_S3_SECRET_KEY"),
-	})
-	require.NoError(b, err)
-	measure := func(deleteAll func(context.Context, []string) error) func(*testing.B) {
-		return func(b *testing.B) {
-			names := make([]string, b.N)
-			var puts errgroup.Group
-			puts.SetLimit(parallelDeletes)
-			for i := range names {
-				puts.Go(func() (err error) {
-					distinct := strings.Repeat(objstore.NewName("bench", "tree", 1), 700)
-					names[i], err = store.Put(b.Context(), "bench", "tree", 1, []byte(distinct))
-					return err
-				})
-			}
-			require.NoError(b, puts.Wait())
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "puts/s")
-			putsTook := b.Elapsed()
-			require.NoError(b, deleteAll(b.Context(), names))
-			b.ReportMetric(float64(b.N)/(b.Elapsed()-putsTook).Seconds(), "deletes/s")
-		}
-	}
-	b.Run("collector", measure(func(ctx context.Context, names []string) error {
-		_, err := deleteEach(ctx, store, names)
-		return err
-	}))
-	b.Run("eight", measure(func(ctx context.Context, names []string) error {
-		var deletes errgroup.Group
-		deletes.SetLimit(8)
-		for _, name := range names {
-			deletes.Go(func() error { return store.Delete(ctx, name) })
-		}
-		return deletes.Wait()
-	}))
 }

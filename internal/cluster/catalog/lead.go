@@ -143,10 +143,10 @@ func (r *replica) write() (nodes int, wrote written) {
 		batch.Publish = batch.Publish[:min(len(batch.Publish), limit)]
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
-		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
+		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.Secured())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
 		batch.Ailing = r.ailment.ails(now, r.CheckpointEvery)
-		if name := r.archiver.unlogged.Swap(nil); name != nil {
+		if name := r.own.unlogged.Swap(nil); name != nil {
 			batch.Archived = *name
 		}
 		if !closed {

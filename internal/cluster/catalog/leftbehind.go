@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
@@ -41,7 +42,7 @@ func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
 	}
 	// While the archive is stalled, entries pile up behind it.
 	archived, _ := archive.Parse(meta.Archived)
-	return r.checkHasLastPushes(ctx, max(archived.Last, meta.Epoch-min(meta.Epoch, maxRecent)), meta.Epoch)
+	return r.checkHasLastPushes(ctx, max(archived.Last, meta.Epoch-min(meta.Epoch, archiver.MaxRecent)), meta.Epoch)
 }
 
 // checkNotLeftBehind stops a leader whose store may lack what the cluster's own has, unless the operator has adopted it.
@@ -101,7 +102,7 @@ func (r *replica) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error)
 		}
 		verdict = r.checkOriginal(ctx, meta.StoreMarker)
 	}
-	return verdict == nil || r.archiver.seen.wasIn(ctx, r.Store), nil
+	return verdict == nil || r.own.seen.wasIn(ctx, r.Store), nil
 }
 
 // checkWhole lists the store, and returns errLeftBehind if it lacks anything that the cluster holds.
@@ -145,7 +146,7 @@ func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *
 // eachCommand visits those of the entries in (after, through], in order, with the state as it is now.
 func (r *replica) eachCommand(ctx context.Context, after, through uint64, visit func(*state.View, *wire.Command)) error {
 	for after < through {
-		entries, err := r.entriesBetween(ctx, after+1, through)
+		entries, err := r.archiver.Entries(ctx, after+1, through)
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ type termMarker struct {
 
 // ownMarker returns the marker that this replica has stored since it last began to lead, or nil.
 func (r *replica) ownMarker() *wire.StoreMarker {
-	marked := r.archiver.marked.Load()
+	marked := r.own.marked.Load()
 	if marked == nil || marked.term != r.termStart.Load() {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (r *replica) proveStore(ctx context.Context) error {
 // may have taken the place of that, the replica starts again, which ends its term.
 func (r *replica) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
 	hasNewest := make(chan error, 1)
-	go func() { hasNewest <- r.archiver.seen.check(ctx, r.Store) }()
+	go func() { hasNewest <- r.own.seen.check(ctx, r.Store) }()
 	err := r.checkOriginal(ctx, marker)
 	err = cmp.Or(err, <-hasNewest)
 	if errors.Is(err, archive.ErrCopy) || errors.Is(err, errLacksNewest) {
@@ -95,7 +95,7 @@ func (r *replica) markStore(ctx context.Context, term uint64, check func() error
 	if err := check(); err != nil {
 		return err
 	}
-	r.archiver.marked.Store(&termMarker{marker, term})
+	r.own.marked.Store(&termMarker{marker, term})
 	return nil
 }
 

@@ -29,9 +29,6 @@ var (
 	}, []string{"part"})
 	beginWaitSeconds, beginReadSeconds = beginSeconds.WithLabelValues("wait"), beginSeconds.WithLabelValues("read")
 
-	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections, repacks, scrubs, rebuilds of trees and copies of the log.",
-	}, []string{"task"}) // Prometheus keeps the label "job" for itself.
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_catalog_archive_lag_seconds", Help: "On the leader, the age of the log's copy in the object store.",
 	}, archiveLag)
@@ -40,9 +37,6 @@ var (
 	})
 	upkeepRate = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "spur_catalog_upkeep_bytes_per_second", Help: "On the leader, what checkpoints and deletes may now take of the object store.",
-	})
-	objectsDeleted = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "spur_catalog_objects_deleted_total", Help: "Objects that garbage collection has deleted.",
 	})
 )
 

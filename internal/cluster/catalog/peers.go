@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -51,10 +52,6 @@ func (r *replica) submitToLeader(ctx context.Context, cmd *wire.Command) error {
 	return err
 }
 
-func renewCommand(why *wire.RenewCheckpoints) *wire.Command {
-	return &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}}
-}
-
 // reportBadFiles tells the leader of damage that a restore has met in the catalog's checkpoints.
 // It needs no database. It gives up after reportTimeout, since the scrub finds the damage too.
 func (s *Server) reportBadFiles(ctx context.Context, bad []string) {
@@ -63,7 +60,7 @@ func (s *Server) reportBadFiles(ctx context.Context, bad []string) {
 	for {
 		name, err := nextLeader(ctx, s.config.Log)
 		if err == nil {
-			_, err = s.config.dialLeader(name).Submit(ctx, renewCommand(&wire.RenewCheckpoints{BadFiles: bad}))
+			_, err = s.config.dialLeader(name).Submit(ctx, janitor.RenewCommand(&wire.RenewCheckpoints{BadFiles: bad}))
 		}
 		if err == nil {
 			return

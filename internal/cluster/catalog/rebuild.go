@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -116,7 +117,7 @@ func (j *rebuild) run() (*wire.Commit, error) {
 			return commit, err
 		}
 		if pause > time.Second {
-			noteFailure(j.ctx, "rebuild", fmt.Errorf("the tree of repository %d: %w", j.repo, err))
+			janitor.NoteFailure(j.ctx, "rebuild", fmt.Errorf("the tree of repository %d: %w", j.repo, err))
 		}
 		if !wait.Sleep(j.ctx, pause) {
 			break
@@ -188,7 +189,7 @@ func (j *rebuild) isBad(ctx context.Context, trees *tree.Store, commit *wire.Com
 	if len(commit.Tree) == 0 {
 		return false, nil
 	}
-	return j.checkObject(ctx, scrub.Tree, commit.Tree[0].Object, func() error {
+	return scrub.Check(ctx, j.Store, j.state.Meta().Cluster.GetId(), scrub.Tree, commit.Tree[0].Object, func() error {
 		for _, err := range trees.Open(commit.Tree).Scan(ctx) {
 			if err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -25,7 +26,7 @@ func (r *replica) repack() {
 				return err
 			}
 			// An object that can't be read must not keep the later ones from their turn.
-			noteFailure(ctx, "repack", r.rewrite(ctx, &pack))
+			janitor.NoteFailure(ctx, "repack", r.rewrite(ctx, &pack))
 			if after == "" || !r.leads() || ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -128,7 +129,7 @@ func (r *replica) copyRuns(ctx context.Context, p *treePack) (data []byte, moved
 				if err != nil {
 					delete(p.repos, id)
 					_, err := r.beginRebuild(id)
-					noteFailure(ctx, "rebuild", err)
+					janitor.NoteFailure(ctx, "rebuild", err)
 					break
 				}
 				checked[run] = bytes.Clone(good) // The rest of the object is mostly dead.

@@ -68,7 +68,7 @@ func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command, find fu
 		return err
 	}
 	if last := lastObjects(cmd.GetAccept(), objects); len(last) > 0 {
-		r.archiver.seen.pushed.Store(&last)
+		r.own.seen.pushed.Store(&last)
 	}
 	return nil
 }
@@ -112,7 +112,7 @@ func (r *replica) awaitOwnStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, storeSilence, errSlowStore)
 	defer cancel()
 	err := r.until(ctx, func() bool {
-		return !r.leads() || r.archiver.current.Load() == r.termStart.Load() && !r.awaitsArchive()
+		return !r.leads() || r.own.current.Load() == r.termStart.Load() && !r.awaitsArchive()
 	})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -3,13 +3,13 @@ package catalog
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/checkpoint"
@@ -25,15 +25,7 @@ func (r *replica) every(interval time.Duration, name string, job func(context.Co
 		if !r.leads() {
 			continue
 		}
-		noteFailure(r.ctx, name, job(r.ctx))
-	}
-}
-
-// noteFailure counts and logs a job's error, unless there is none or the job was told to stop.
-func noteFailure(ctx context.Context, job string, err error) {
-	if err != nil && ctx.Err() == nil {
-		upkeepFailures.WithLabelValues(job).Inc()
-		slog.Warn("catalog upkeep failed", "job", job, "error", err)
+		janitor.NoteFailure(r.ctx, name, job(r.ctx))
 	}
 }
 

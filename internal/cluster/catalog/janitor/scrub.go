@@ -1,14 +1,12 @@
-package catalog
+package janitor
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -20,112 +18,35 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// One catalog scrubs the bundles, the trees, the catalog's checkpoints and the log's archive:
-// a follower if there is one. It also collects garbage. Shard processes scrub their own checkpoints.
-
-const (
-	claimEvery = time.Second
-	claimLife  = 10 * claimEvery
-	// heldAtOnce keeps one read of the state to a few milliseconds.
-	heldAtOnce = 1000
-)
-
-// scrubClaim is the leader's note of which catalog scrubs.
-type scrubClaim struct {
-	mu      sync.Mutex
-	holder  string
-	renewed time.Time
-}
-
-// ClaimScrub implements wire.CatalogServer.
-func (s *Server) ClaimScrub(_ context.Context, req *wire.Scrubber) (*wire.Scrubber, error) {
-	r, err := s.replica()
-	if err != nil {
-		return nil, err
-	}
-	if !r.leads() {
-		return nil, errNotLeader
-	}
-	return r.grantClaim(req), nil
-}
-
-func (r *replica) grantClaim(req *wire.Scrubber) *wire.Scrubber {
-	claim := &r.scrubClaim
-	claim.mu.Lock()
-	defer claim.mu.Unlock()
-	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
-		claim.holder, claim.renewed = req.Name, time.Now()
-	}
-	return &wire.Scrubber{Name: claim.holder}
-}
-
-// tendStore collects and scrubs while this replica holds the claim.
-func (r *replica) tendStore() {
-	for r.awaitClaim(true) {
-		ctx, stop := context.WithCancel(r.ctx)
-		var jobs sync.WaitGroup
-		jobs.Go(func() { r.collectGarbage(ctx) })
-		jobs.Go(func() { r.collectStrays(ctx) })
-		jobs.Go(func() { r.watchSuspects(ctx) })
-		objects := &objectScrub{replica: r}
-		checkpoints := func(ctx context.Context) error { return r.scrubCheckpoints(ctx, nil, r.ScrubEvery) }
-		logArchive := func(ctx context.Context) error { return r.scrubArchive(ctx, r.ScrubEvery) }
-		for _, pass := range []func(context.Context) error{objects.pass, checkpoints, logArchive} {
-			if r.ScrubEvery > 0 {
-				jobs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
-			}
-		}
-		r.awaitClaim(false)
-		stop()
-		jobs.Wait()
-	}
-}
-
-// awaitClaim claims the scrub until the leader says that this replica has it, or that it doesn't.
-func (r *replica) awaitClaim(held bool) bool {
-	for wait.Sleep(r.ctx, claimEvery) {
-		holder, err := r.claim()
-		if err == nil && (holder.Name == r.name) == held {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *replica) claim() (holder *wire.Scrubber, err error) {
-	own := &wire.Scrubber{Name: r.name}
-	if r.leads() {
-		return r.grantClaim(own), nil
-	}
-	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
-}
+// heldAtOnce keeps one read of the state to a few milliseconds.
+const heldAtOnce = 1000
 
 // scrubCheckpoints reads a shard's checkpoints, or with nil the catalog's, spread over some time.
-func (r *replica) scrubCheckpoints(ctx context.Context, shard *uint32, over time.Duration) error {
+func (j *Janitor) scrubCheckpoints(ctx context.Context, shard *uint32, over time.Duration) error {
 	kept := func() (list []*wire.Checkpoint, err error) {
-		err = r.read(func(v *state.View) error {
+		err = j.Read(func(v *state.View) error {
 			list = v.Checkpoints(shard)
 			return nil
 		})
 		return list, err
 	}
-	return checkpoint.Scrub(ctx, r.Store, r.state.Meta().Cluster.GetId(), over, kept, func(id string) error {
+	return checkpoint.Scrub(ctx, j.Store, j.Meta().Cluster.GetId(), over, kept, func(id string) error {
 		why := &wire.RenewCheckpoints{BadFiles: []string{id}}
 		if shard != nil {
 			why.Shards = []uint32{*shard}
 		}
-		return r.askForCheckpoints(ctx, why)
+		return j.askForCheckpoints(ctx, why)
 	})
 }
 
 // scrubArchive reads the part of the log's archive that a restore from either checkpoint needs.
-func (r *replica) scrubArchive(ctx context.Context, over time.Duration) error {
-	listing, err := archive.List(ctx, r.Store)
+func (j *Janitor) scrubArchive(ctx context.Context, over time.Duration) error {
+	listing, err := archive.List(ctx, j.Store)
 	if err != nil {
 		return err
 	}
 	needed := func(o archive.Object) (is bool) {
-		_ = r.read(func(v *state.View) error { // After a failure nothing is needed of this replica.
+		_ = j.Read(func(v *state.View) error { // After a failure nothing is needed of this replica.
 			kept := v.Checkpoints(nil)
 			is = o.Cluster == v.Meta().Cluster.GetId() && v.Owns(o) && (len(kept) == 0 || o.Last >= kept[len(kept)-1].Epoch)
 			return nil
@@ -138,12 +59,12 @@ func (r *replica) scrubArchive(ctx context.Context, over time.Duration) error {
 		if !needed(o) {
 			continue
 		}
-		bad, err := r.checkObject(ctx, scrub.Archive, o.Name, func() error {
-			_, err := archive.Read(ctx, r.Store, o)
+		bad, err := j.checkObject(ctx, scrub.Archive, o.Name, func() error {
+			_, err := archive.Read(ctx, j.Store, o)
 			return err
 		})
 		if bad {
-			err = r.askForCheckpoints(ctx, &wire.RenewCheckpoints{Through: o.Last})
+			err = j.askForCheckpoints(ctx, &wire.RenewCheckpoints{Through: o.Last})
 		}
 		if err = cmp.Or(err, pacer.Did(ctx, 1)); err != nil {
 			return err
@@ -152,17 +73,17 @@ func (r *replica) scrubArchive(ctx context.Context, over time.Duration) error {
 	return nil
 }
 
-func (r *replica) checkObject(ctx context.Context, kind scrub.Kind, name string, read func() error) (bad bool, err error) {
-	return scrub.Check(ctx, r.Store, r.state.Meta().Cluster.GetId(), kind, name, read)
+func (j *Janitor) checkObject(ctx context.Context, kind scrub.Kind, name string, read func() error) (bad bool, err error) {
+	return scrub.Check(ctx, j.Store, j.Meta().Cluster.GetId(), kind, name, read)
 }
 
-func (r *replica) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
-	return r.submitToLeader(ctx, renewCommand(why))
+func (j *Janitor) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
+	return j.Submit(ctx, RenewCommand(why))
 }
 
 // objectScrub reads the bundles and trees that are held.
 type objectScrub struct {
-	*replica
+	*Janitor
 	// dealtWith holds the bad bundles, of this pass and the one before, that new checkpoints
 	// make needless. They stay held for a while after that.
 	dealtWith, dealtWithBefore map[string]bool
@@ -185,7 +106,7 @@ func (s *objectScrub) pass(ctx context.Context) error {
 	pacer := scrub.NewPacer(count, s.ScrubEvery)
 	check := func(name string) error {
 		// One object that can't be checked must not keep the scrub from the rest.
-		noteFailure(ctx, "scrub", s.check(ctx, name))
+		NoteFailure(ctx, "scrub", s.check(ctx, name))
 		return pacer.Did(ctx, 1)
 	}
 	if err := s.eachHeld(start, "", check); err != nil {
@@ -198,7 +119,7 @@ func (s *objectScrub) pass(ctx context.Context) error {
 func (s *objectScrub) eachHeld(after, through string, each func(name string) error) error {
 	for {
 		var names []string
-		if err := s.read(func(v *state.View) error {
+		if err := s.Read(func(v *state.View) error {
 			names = v.HeldObjects(after, heldAtOnce)
 			return nil
 		}); err != nil || len(names) == 0 {
@@ -228,7 +149,7 @@ func (s *objectScrub) check(ctx context.Context, name string) error {
 
 func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 	var runs map[uint32][]*wire.Run
-	if err := s.read(func(v *state.View) error {
+	if err := s.Read(func(v *state.View) error {
 		runs = v.RunsIn(name)
 		return nil
 	}); err != nil || len(runs) == 0 {
@@ -257,7 +178,7 @@ func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 		return err
 	}
 	for _, repo := range suspects {
-		_, failure := callLeader(ctx, s.replica, wire.CatalogClient.RepairTree, &wire.RepairTreeRequest{Repo: repo, InBackground: true})
+		_, failure := s.RepairTree(ctx, &wire.RepairTreeRequest{Repo: repo, InBackground: true})
 		err = errors.Join(err, failure)
 	}
 	return err
@@ -271,7 +192,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 	}
 	var salt frame.Salt
 	var held, givenUp bool
-	if err := s.read(func(v *state.View) error {
+	if err := s.Read(func(v *state.View) error {
 		salt, held = v.BundleSalt(name)
 		givenUp = v.IsOnlyKeptForRefill(name)
 		return nil
@@ -289,10 +210,10 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 		if failure == nil {
 			return nil
 		}
-		if err := s.catchUp(ctx); err != nil {
+		if err := s.CatchUp(ctx); err != nil {
 			return err
 		}
-		return s.read(func(v *state.View) error {
+		return s.Read(func(v *state.View) error {
 			if v.Collectable(name) {
 				return nil
 			}
@@ -305,7 +226,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 		return err
 	}
 	if why.Shards == nil {
-		why.Shards = s.state.Meta().Cluster.Live().List()
+		why.Shards = s.Meta().Cluster.Live().List()
 	}
 	err = s.askForCheckpoints(ctx, why)
 	s.dealtWith[name] = err == nil

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// One catalog runs the janitor: a follower if there is one.
+
+const (
+	claimEvery = time.Second
+	claimLife  = 10 * claimEvery
+	// sweepsPerAge makes a dead object outstay the object horizon by a quarter at most.
+	sweepsPerAge = 4
+	// maxArchiveWait is time for two objects, with one to spare.
+	maxArchiveWait = 3 * archiveEvery
+)
+
+// scrubClaim is the leader's note of which catalog scrubs.
+type scrubClaim struct {
+	mu      sync.Mutex
+	holder  string
+	renewed time.Time
+}
+
+// ClaimScrub implements wire.CatalogServer.
+func (s *Server) ClaimScrub(_ context.Context, req *wire.Scrubber) (*wire.Scrubber, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	if !r.leads() {
+		return nil, errNotLeader
+	}
+	return r.grantClaim(req), nil
+}
+
+func (r *replica) grantClaim(req *wire.Scrubber) *wire.Scrubber {
+	claim := &r.scrubClaim
+	claim.mu.Lock()
+	defer claim.mu.Unlock()
+	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
+		claim.holder, claim.renewed = req.Name, time.Now()
+	}
+	return &wire.Scrubber{Name: claim.holder}
+}
+
+// tendStore runs the janitor while this replica holds the claim.
+func (r *replica) tendStore() {
+	j := &janitor.Janitor{
+		Store: r.Store, SweepEvery: r.ObjectAge / sweepsPerAge, ScrubEvery: r.ScrubEvery, CheckpointEvery: r.CheckpointEvery,
+		Meta: r.state.Meta, Read: r.read, CatchUp: r.catchUp, Submit: r.submitToLeader, Delete: r.deleteAll,
+		RepairTree: func(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
+			return callLeader(ctx, r, wire.CatalogClient.RepairTree, req)
+		},
+	}
+	for r.awaitClaim(true) {
+		ctx, stop := context.WithCancel(r.ctx)
+		var running sync.WaitGroup
+		running.Go(func() { j.Run(ctx) })
+		r.awaitClaim(false)
+		stop()
+		running.Wait()
+	}
+}
+
+// awaitClaim claims the scrub until the leader says that this replica has it, or that it doesn't.
+func (r *replica) awaitClaim(held bool) bool {
+	for wait.Sleep(r.ctx, claimEvery) {
+		holder, err := r.claim()
+		if err == nil && (holder.Name == r.name) == held {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) claim() (holder *wire.Scrubber, err error) {
+	own := &wire.Scrubber{Name: r.name}
+	if r.leads() {
+		return r.grantClaim(own), nil
+	}
+	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
+}
+
+// trimArchive deletes the objects of the log's archive that both checkpoints have passed.
+// It is the leader's job, as only that knows how far the archive has come.
+func (r *replica) trimArchive() {
+	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
+		listing, err := archive.List(ctx, r.Store)
+		if err != nil {
+			return err
+		}
+		var dead []string
+		if err := r.read(func(v *state.View) error {
+			for _, o := range v.Outgrown(listing, r.archiver.Secured()) {
+				dead = append(dead, o.Name)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		_, err = r.deleteAll(ctx, dead)
+		return err
+	})
+}
+
+// deleteAll deletes objects that the state has released, unless another history may need them. It
+// returns those that are gone.
+//
+// No archived state needs these objects, since the snapshot horizon stays behind the archive. But
+// an archived state may still list them as held, so deleteAll first gives the archive time to
+// catch up. It goes ahead when that time is up, because a full store accepts no archive object
+// until something is deleted. A follower doesn't know how far the archive has come, so it always
+// waits the full time.
+func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []string, err error) {
+	decided, deadline := r.state.Meta().Epoch, time.Now().Add(maxArchiveWait)
+	for len(names) > 0 && r.archiver.Secured() < decided && time.Now().Before(deadline) {
+		if !wait.Sleep(ctx, tick) {
+			return nil, ctx.Err()
+		}
+	}
+	if _, err := r.compareWithStore(ctx); err != nil {
+		return nil, err
+	}
+	return janitor.DeleteEach(ctx, r.pacedStore(), names)
+}
