@@ -66,6 +66,9 @@ const (
 	PushQueueTime = 30 * time.Second
 	// PushTime is how long a push may take to arrive. Until it has, it keeps old data from being deleted.
 	PushTime = time.Hour
+	// PushLandTime is how long a stored push waits for the log. It outlasts the leader's checks of a store that takes 9 s for each request.
+	// A store that is silent, or catalogs without a leader, are given up much sooner, by the step that waits for them.
+	PushLandTime = time.Minute
 	// PushWaitTime is how long wait=true waits for a push to be searchable.
 	PushWaitTime = 60 * time.Second
 	// StallTime is how long a client may neither send nor receive in the middle of a body.

@@ -35,7 +35,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		api.MaxPageBytes, api.MaxPageBytes, int64(api.MaxExportMS * time.Millisecond), int64(limits.ExportAge), limits.FolderEntries,
 
 		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ShardPathBytes, limits.RepoOverlengthBytes, limits.ZstdWindowBytes, api.MaxBlobList,
-		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushWaitTime),
+		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
 
 		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
 		int64(limits.GrantWaitTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.Syncs, api.MaxSyncList,

@@ -24,9 +24,6 @@ import (
 const (
 	// pinAfter spares a usual push the cost of a pin. Horizons are minutes behind.
 	pinAfter = time.Second
-	// acceptTimeout lets a slow store be checked twice, as after a change of leader. A store that is silent, or
-	// catalogs without a leader, are given up much sooner, by the step that waits for them.
-	acceptTimeout = 100 * time.Second
 	// confirmEvery keeps a push that waits within the few seconds in which a withdrawn token ends.
 	confirmEvery = time.Second
 	// maxParsers can parse and hash faster than one goroutine can read.
@@ -159,7 +156,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushReque
 // submit lands the push unless the client has gone. One that another write overtakes needs no new upload.
 func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPushRequest, error) {
 	defer observe(inAccept, time.Now())
-	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, limits.PushLandTime)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash

@@ -287,6 +287,15 @@ func TestAPushOutwaitsTheLeadersChecksOfASlowStore(t *testing.T) {
 	})
 }
 
+func TestAStoredPushWaitsAMinuteAtMostForTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := newCluster(t), time.Now()
+		c.acceptTime = time.Hour
+		require.Equal(t, api.CodeUnavailable, c.push(full("c1"), inline("a", "1")))
+		require.Equal(t, time.Minute, time.Since(began))
+	})
+}
+
 func TestAPushWhoseTokenIsWithdrawnDuringTheLeadersChecksDoesNotLand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
