@@ -42,6 +42,8 @@ type Config struct {
 	Server string
 	// Token is a bearer token. Without one, the client reads public repositories only.
 	Token string
+	// TokenSource, if set, is asked in place of Token before each request, so that a token can be replaced while the client runs.
+	TokenSource func() string
 	// Transport replaces the default transport, for example to trust a private CA.
 	Transport http.RoundTripper
 	// RetryFor bounds the wait after a call first fails. Zero means 15 seconds;
@@ -52,7 +54,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	server   *url.URL
-	token    string
+	token    func() string
 	http     *http.Client
 	retryFor time.Duration
 }
@@ -72,9 +74,12 @@ func New(config Config) (*Client, error) {
 			TLSHandshakeTimeout: 10 * time.Second,
 		}
 	}
+	if config.TokenSource == nil {
+		config.TokenSource = func() string { return config.Token }
+	}
 	return &Client{
 		server:   server,
-		token:    config.Token,
+		token:    config.TokenSource,
 		retryFor: cmp.Or(config.RetryFor, defaultRetryFor),
 		http: &http.Client{
 			Transport: transport,
@@ -231,8 +236,8 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	if req.header != nil {
 		out.Header = req.header.Clone()
 	}
-	if c.token != "" {
-		out.Header.Set("Authorization", "Bearer "+c.token)
+	if token := c.token(); token != "" {
+		out.Header.Set("Authorization", "Bearer "+token)
 	}
 	send := c.roundTrip
 	if req.unbounded {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"time"
 
@@ -39,12 +40,12 @@ func callingWithRetries(cmd *cobra.Command, retryFor time.Duration, run func(cmd
 // locate chooses the server and the token. The admin token of `spur up` is
 // used only together with its URL, so it can't reach a server that the user names.
 func locate(cmd *cobra.Command, server string) (client.Config, error) {
-	token, hasToken, err := givenToken()
+	token, err := givenToken()
 	if err != nil {
 		return client.Config{}, err
 	}
 	if server != "" {
-		return client.Config{Server: server, Token: token}, nil
+		return client.Config{Server: server, TokenSource: token}, nil
 	}
 	var running []local.Cluster
 	dir, err := local.Dir()
@@ -68,24 +69,26 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 		notef(cmd.ErrOrStderr(), "%d clusters are running here; using the newest, %s", len(running), newest.URL)
 	}
 	transport := newest.WhileRunning(dir)
-	if hasToken {
-		return client.Config{Server: newest.URL, Token: token, Transport: transport}, nil
+	if token != nil {
+		return client.Config{Server: newest.URL, TokenSource: token, Transport: transport}, nil
 	}
 	_, err = newest.Token()
 	return client.Config{Server: newest.URL, Transport: newest.AsAdmin(transport)}, err
 }
 
-// givenToken returns the token that the environment names. An empty one may be given, to search as a stranger.
-func givenToken() (token string, given bool, err error) {
-	_, set := os.LookupEnv("SPUR_TOKEN")
-	if set {
-		token, err = secret.TokenFromEnv("SPUR_TOKEN")
-		return token, true, err
+// givenToken returns the token that the environment names, or nil. An empty one may be given, to search as a stranger.
+func givenToken() (func() string, error) {
+	if _, set := os.LookupEnv("SPUR_TOKEN"); set {
+		token, err := secret.TokenFromEnv("SPUR_TOKEN")
+		return func() string { return token }, err
 	}
 	path := os.Getenv("SPUR_TOKEN_FILE")
-	if path != "" {
-		token, err = secret.Token(path)
-		return token, true, err
+	if path == "" {
+		return nil, nil
 	}
-	return "", false, nil
+	token, err := secret.FollowToken(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; SPUR_TOKEN_FILE needs the admin token, or one from 'spur token create'", err)
+	}
+	return token, nil
 }

@@ -144,28 +144,24 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 }
 
 func (s *syncFlags) openOrgs() error {
-	var token string
-	if s.hostTokenFile != "" {
-		var err error
-		token, err = secret.Token(s.hostTokenFile)
-		if err != nil {
-			return err
-		}
+	account, err := forge.NewAccount(s.hostTokenFile)
+	if err != nil {
+		return err
 	}
 	for _, kind := range slices.Sorted(maps.Keys(s.orgs)) {
 		for _, address := range *s.orgs[kind] {
-			org, err := forge.Open(kind, address, token)
+			org, err := forge.Open(kind, address, account)
 			if err != nil {
 				return err
 			}
 			s.config.Orgs = append(s.config.Orgs, org)
 			first := s.config.Orgs[0]
-			if token != "" && org.Site() != first.Site() {
+			if s.hostTokenFile != "" && org.Site() != first.Site() {
 				return fmt.Errorf("one token would go to both %s and %s; run a 'spur sync' for each host", first.Site(), org.Site())
 			}
 		}
 	}
-	if token != "" && len(s.config.Orgs) == 0 {
+	if s.hostTokenFile != "" && len(s.config.Orgs) == 0 {
 		return errors.New("--host-token-file is for --github, --gitlab and --gitea; other sources use git's own credentials")
 	}
 	return nil
@@ -183,7 +179,11 @@ func (s *syncFlags) serveWebhooks(m *mirror.Mirror) (*http.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{Handler: m.Webhooks([]byte(key)), ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
+	currentKey := func() []byte {
+		key, _ := secret.Read(s.secretFile) // Without one, every webhook is refused, and that is logged.
+		return []byte(key)
+	}
+	server := &http.Server{Handler: m.Webhooks(currentKey), ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
 	server.SetKeepAlivesEnabled(false) // Idle connections would use up the limit.
 	s.config.Log.Info("taking webhooks", "url", "http://"+listener.Addr().String())
 	go func() {

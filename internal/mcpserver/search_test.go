@@ -62,6 +62,7 @@ func TestOnlyAWholeAnswerIsCalledComplete(t *testing.T) {
 		{`{"results": []}`, "", "Complete answer"},
 		{`{"results": []}`, "C", "Last page"},
 		{`{"lag": {"repos": 1, "behind": [{"repo": "o/r"}]}}`, "", "LAGGING answer"},
+		{`{"stale": {"repos": 1, "behind": [{"repo": "o/r"}]}}`, "", "STALE answer"},
 		{`{"suggestion": "y", "suggestion_sure": true}`, "", "Literal matches only"},
 		{`{"partial_reasons": ["a_new_one"]}`, "", "PARTIAL answer"},
 		{`{"partial_reasons": ["locations"]}`, "", "All distinct files"},

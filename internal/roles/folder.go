@@ -62,5 +62,5 @@ func ensureToken(dir, name string, generate func() string) (string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = durable.WriteFile(path, []byte(generate()+"\n"))
 	}
-	return path, err
+	return path, secret.AdviseRandom(err)
 }

@@ -114,7 +114,7 @@ func (m *machine) validate() error {
 	}
 	if m.gateway {
 		if _, err := secret.Token(m.tokenFile); err != nil {
-			return err
+			return secret.AdviseRandom(err)
 		}
 	}
 	if _, err := rpc.LoadTrust(m.secretFile); err != nil || !runsCatalog {

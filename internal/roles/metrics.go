@@ -45,7 +45,7 @@ func (f *metricsFlags) serve(role string) (stop func(), err error) {
 	if f.tokenFile != "" {
 		token, err := secret.Token(f.tokenFile)
 		if err != nil {
-			return nil, err
+			return nil, secret.AdviseRandom(err)
 		}
 		mux.Handle("/debug/pprof/", withToken(token, pprof.Index))
 		mux.Handle("/debug/pprof/profile", withToken(token, pprof.Profile))

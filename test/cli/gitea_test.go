@@ -3,15 +3,19 @@
 package cli_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -188,6 +192,35 @@ func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
 	require.Equal(t, "1", o.settings("acme/lost").Origin.HostID)
 	o.finds(o.AdminToken, "lostword OR payrollword", "acme/payroll")
 	o.finds(ann, "payrollword")
+}
+
+func TestARunningSyncTakesNewTokensForGiteaAndSpur(t *testing.T) {
+	t.Parallel()
+	gitea, o := startGitea(t)
+	gitea.create("api", "needle", true)
+	o.home.Write(files{"spur-token": o.AdminToken})
+	o.setenv("SPUR_TOKEN_FILE", o.home.Join("spur-token"))
+	sync := o.command(append([]string{"sync", "--every=200ms"}, o.args...)...)
+	sync.Env = slices.DeleteFunc(sync.Env, func(variable string) bool { return strings.HasPrefix(variable, "SPUR_TOKEN=") })
+	stderr, err := sync.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, sync.Start())
+	defer func() { require.NoError(t, errors.Join(sync.Process.Signal(syscall.SIGTERM), sync.Wait())) }()
+	log := bufio.NewScanner(stderr)
+	awaitLog := func(text string) {
+		for !strings.Contains(log.Text(), text) {
+			require.True(t, log.Scan(), "the sync has ended")
+		}
+	}
+	awaitLog("pushed")
+
+	o.home.Write(files{"token": "ended"})
+	awaitLog("doesn't accept the token in " + o.home.Join("token"))
+	o.home.Write(files{"spur-token": "ended"})
+	awaitLog("can't list the server's repositories")
+	gitea.create("web", "needle", true)
+	o.home.Write(files{"token": gitea.token, "spur-token": o.AdminToken})
+	awaitLog("pushed repo=acme/web")
 }
 
 func TestAnOrgIsRenamedOnGitea(t *testing.T) {

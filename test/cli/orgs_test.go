@@ -271,7 +271,7 @@ func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
 					w.WriteHeader(http.StatusInternalServerError)
 				}
 				fmt.Fprint(w, "[]")
-			}, 3)
+			}, 100)
 			o.fails("500")
 			o.finds(stranger, "keptword", all...)
 

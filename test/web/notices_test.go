@@ -96,6 +96,12 @@ func newReasons(b *tab, c *harness.Cluster) {
 	b.expectTexts("footer", "That's all that could be searched.")
 	b.screenshot("damaged")
 
+	additions.Store(&map[string]any{
+		"stale": api.Stale{Repos: 2, Behind: []api.Behind{{Repo: "acme/old", Seconds: 3 * 86400}}},
+	})
+	b.open(search("greeting"))
+	b.expectSays(".notice.warning", "acme/old (3 days), and 1 other")
+
 	additions.Store(&map[string]any{"partial_reasons": []string{"solar_flare"}})
 	b.open(search("nowhere"))
 	b.expectSays(".notice.warning", "solar_flare")
@@ -111,9 +117,13 @@ func newReasons(b *tab, c *harness.Cluster) {
 		b.expectTexts(".result h2 .path", "two.c")
 	}
 
-	additions.Store(&map[string]any{"damaged_repos": 3, "damaged": []string{"corp/bank/web"}})
+	additions.Store(&map[string]any{
+		"damaged_repos": 3, "damaged": []string{"corp/bank/web"},
+		"syncs": []api.Sync{{Name: "ours", Source: "urls.txt", Failing: []api.SyncFailure{{Repo: "acme/old", Error: "<b>401</b>"}}}},
+	})
 	b.open("/status#token=" + c.AdminToken)
 	b.expectSays(".notice.warning", "corp/bank/web, and 2 others")
+	b.expectSays(".status", "acme/old: <b>401</b>")
 }
 
 func realSuggestion(b *tab, _ *harness.Cluster) {

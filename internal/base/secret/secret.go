@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -70,6 +71,29 @@ func Token(path string) (string, error) {
 	return all[0], nil
 }
 
+// FollowToken returns a function that gives a file's first token as it is then. While the file is
+// empty or unreadable, as when it is being replaced, that is the last one read. It is safe for concurrent use.
+func FollowToken(path string) (func() string, error) {
+	last, err := Token(path)
+	var mu sync.Mutex
+	return func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		if token, err := Token(path); err == nil {
+			last = token
+		}
+		return last
+	}, err
+}
+
+// AdviseRandom adds to ErrNoToken how to make a token, for a file whose reader accepts any that it finds there.
+func AdviseRandom(err error) error {
+	if errors.Is(err, ErrNoToken) {
+		return fmt.Errorf("%w; make one with: openssl rand -hex 32", err)
+	}
+	return err
+}
+
 // TokenFromEnv returns the token in a variable, which may hold a whole file, as after TOKEN=$(cat FILE).
 // It returns "" if the variable is blank.
 func TokenFromEnv(name string) (string, error) {
@@ -92,7 +116,7 @@ func TokenFromEnv(name string) (string, error) {
 func tokens(where, text string) ([]string, error) {
 	all := slices.DeleteFunc(lines(text), func(line string) bool { return line[0] == '#' })
 	if len(all) == 0 {
-		return nil, fmt.Errorf("%s %w; make one with: openssl rand -hex 32", where, ErrNoToken)
+		return nil, fmt.Errorf("%s %w", where, ErrNoToken)
 	}
 	for _, token := range all {
 		if strings.ContainsFunc(token, unicode.IsControl) {

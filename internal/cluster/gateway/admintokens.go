@@ -35,7 +35,7 @@ func LoadAdminTokens(path string) (*AdminTokens, error) {
 func (a *AdminTokens) load() error {
 	tokens, err := secret.Tokens(a.path)
 	if err != nil {
-		return fmt.Errorf("reading the admin token: %w", err)
+		return fmt.Errorf("reading the admin token: %w", secret.AdviseRandom(err))
 	}
 	var hashes [][sha256.Size]byte
 	for _, token := range tokens {

@@ -70,9 +70,10 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 	}
 	defer response.Body.Close()
 	status := response.StatusCode
+	_, isLimited := rateLimit(status, response.Header, nil)
 	switch {
-	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
-		return "", fmt.Errorf("%s: %s answers %s", undecided, request.URL.Host, response.Status)
+	case status >= http.StatusInternalServerError, isLimited, status == http.StatusRequestTimeout:
+		return "", fmt.Errorf("%s: %w", undecided, &Refusal{Status: status, Header: response.Header, host: request.URL.Host})
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return Login, nil
 	case status == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), refsType):

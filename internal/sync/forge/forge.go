@@ -57,29 +57,29 @@ type hostAPI interface {
 type Org struct {
 	Kind Kind
 	// root is the host's address, with no slash at its end.
-	root  url.URL
-	name  string
-	token string
-	api   hostAPI
+	root    url.URL
+	name    string
+	account *Account
+	api     hostAPI
 }
 
-// Open reads the URL of an organisation's web page. It sends no request. The token may be empty.
-func Open(kind Kind, address, token string) (*Org, error) {
+// Open reads the URL of an organisation's web page. It sends no request.
+func Open(kind Kind, address string, account *Account) (*Org, error) {
 	root, name, err := splitAddress(kind, address)
 	if err != nil {
 		return nil, err
 	}
-	o := &Org{Kind: kind, root: root, name: name, token: token}
+	o := &Org{Kind: kind, root: root, name: name, account: account}
 	endpoint := root
 	if kind == GitHub {
 		endpoint = gitHubEndpoint(root)
 	}
-	client := &http.Client{Transport: &transport{scheme: endpoint.Scheme, host: endpoint.Host, token: token}}
+	client := &http.Client{Transport: &transport{scheme: endpoint.Scheme, host: endpoint.Host, account: account}}
 	switch kind {
 	case GitHub:
 		o.api, err = newGitHub(endpoint.String(), client)
 	case GitLab:
-		o.api, err = newGitLab(endpoint.String(), client, token == "")
+		o.api, err = newGitLab(endpoint.String(), client, account.file == "")
 	case Gitea:
 		o.api = giteaAPI{endpoint: endpoint.String(), client: client}
 	default:
@@ -133,13 +133,14 @@ func (o *Org) PageURL(path string) string {
 
 // Login is what git gives the host, or nil if there is no token.
 func (o *Org) Login() *url.Userinfo {
+	token := o.account.token()
 	switch {
-	case o.token == "":
+	case token == "":
 		return nil
 	case o.Kind == GitHub:
-		return url.UserPassword("x-access-token", o.token)
+		return url.UserPassword("x-access-token", token)
 	}
-	return url.UserPassword("oauth2", o.token)
+	return url.UserPassword("oauth2", token)
 }
 
 // List returns every repository that the token can see. One may be missed
@@ -175,10 +176,22 @@ func (o *Org) Get(ctx context.Context, path string) (Repo, error) {
 	return repo, nil
 }
 
-// failure leaves out the token, which a host's error may quote.
 func (o *Org) failure(action string, err error) error {
-	if o.token == "" {
-		return fmt.Errorf("can't %s without a token (--host-token-file): %w", action, err)
+	if request, hasURL := errors.AsType[*url.Error](err); hasURL {
+		err = request.Err // The page's long URL would hide the cause.
 	}
-	return fmt.Errorf("can't %s: %s", action, strings.ReplaceAll(err.Error(), o.token, "TOKEN"))
+	err = fmt.Errorf("can't %s: %w", action, err)
+	refusal, isRefusal := errors.AsType[*Refusal](err)
+	if !isRefusal {
+		return err
+	}
+	return o.Advise(err, refusal.Status)
+}
+
+// Advise adds what to do to an error for which the host gave this status.
+func (o *Org) Advise(err error, status int) error {
+	if remedy := o.account.remedy(o.Kind, status); remedy != "" {
+		return fmt.Errorf("%w; %s", err, remedy)
+	}
+	return err
 }

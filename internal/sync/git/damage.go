@@ -18,7 +18,7 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 		return err
 	}
 	if err := cmp.Or(checkPacked(filepath.Join(common, "packed-refs")), r.checkUnborn(ctx, common)); err != nil {
-		return &Error{"refs", err.Error()}
+		return &Error{verb: "refs", said: err.Error()}
 	}
 	branches := filepath.Join(common, "refs", "heads") + string(filepath.Separator)
 	return filepath.WalkDir(filepath.Join(common, "refs"), func(path string, entry fs.DirEntry, err error) error {
@@ -26,7 +26,7 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 			err = checkRef(path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return &Error{"refs", err.Error()}
+			return &Error{verb: "refs", said: err.Error()}
 		}
 		return nil
 	})

@@ -37,7 +37,11 @@ type Repo struct {
 }
 
 // Error is the failure of a git command.
-type Error struct{ verb, said string }
+type Error struct {
+	verb, said string
+	// Answer is set by RunRemote, if an HTTP remote has answered.
+	Answer Answer
+}
 
 func (e *Error) Error() string { return fmt.Sprintf("git %s: %.1000s", e.verb, e.said) }
 
@@ -86,14 +90,17 @@ func (c *Command) explain(err error) error {
 	if errors.Is(err, exec.ErrNotFound) {
 		return fmt.Errorf("install git to read git repositories: %w", err)
 	}
-	return &Error{c.verb, cmp.Or(strings.Join(strings.Fields(c.stderr.String()), " "), err.Error())}
+	return &Error{verb: c.verb, said: cmp.Or(strings.Join(strings.Fields(c.stderr.String()), " "), err.Error())}
 }
 
 // Run runs a command and returns its output, without the last newline.
 func (r Repo) Run(ctx context.Context, args ...string) (string, error) {
-	cmd := r.Command(ctx, args...)
-	out, err := cmd.Output()
-	return strings.TrimSuffix(string(out), "\n"), cmd.explain(err)
+	return r.Command(ctx, args...).text()
+}
+
+func (c *Command) text() (string, error) {
+	out, err := c.Output()
+	return strings.TrimSuffix(string(out), "\n"), c.explain(err)
 }
 
 // HasCommit reports whether the repository holds a commit. Any string may be asked about.

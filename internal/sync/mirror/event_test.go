@@ -124,7 +124,7 @@ func TestBitbucketDataCenter(t *testing.T) {
 	w.repo("scm/pay/api", files{"a": "1"})
 	w.list("scm/pay/api")
 	w.tell(w.open(), `{"changes": [{"type": "UPDATE"}], "repository": {"id": 4, "slug": "api", "project": {"key": "PAY"}, "links": {"self": []}}}`)
-	require.Equal(t, files{"a": "1"}, w.spur.Files("scm/pay/api"))
+	require.Equal(t, files{"a": "1"}, w.spur.Files("pay/api"))
 }
 
 func TestALiveGitLabProjectMayBeCalledDeleted(t *testing.T) {

@@ -40,6 +40,9 @@ type clone struct {
 }
 
 func (t target) clone() clone {
+	if t.listed != nil {
+		t.remote.login = t.listed.org.Login()
+	}
 	config, env := t.remote.credentials()
 	return clone{url: t.remote.url, folder: t.remote.folder, Repo: git.Repo{
 		Dir:       t.record.cloneDir(),
@@ -91,7 +94,7 @@ func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 func (c clone) remoteHead(ctx context.Context) (_ git.Branch, commit string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	listing, err := c.Run(ctx, "ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*")
+	listing, err := c.RunRemote(ctx, "ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*")
 	if err != nil {
 		return git.Branch{}, "", err
 	}
@@ -133,7 +136,7 @@ func (c clone) confirmEmpty(ctx context.Context) error {
 		return err
 	}
 	c.Env = append(c.Env, "GIT_TRACE_PACKET="+trace)
-	listing, err := c.Run(ctx, "ls-remote", "--heads", "--", c.url)
+	listing, err := c.RunRemote(ctx, "ls-remote", "--heads", "--", c.url)
 	if err != nil {
 		return err
 	}
@@ -162,7 +165,7 @@ func (c clone) fetch(ctx context.Context, ref string, options ...string) error {
 	defer cancel()
 	// The old commit must outlive the fetch, as the base of the next push; tidy comes after that.
 	fetch := []string{"fetch", "--quiet", "--update-shallow", "--no-tags", "--no-auto-gc", "--no-recurse-submodules"}
-	_, err := c.Run(ctx, slices.Concat(fetch, options, []string{"--", c.url, "+" + ref + ":" + branch})...)
+	_, err := c.RunRemote(ctx, slices.Concat(fetch, options, []string{"--", c.url, "+" + ref + ":" + branch})...)
 	return err
 }
 

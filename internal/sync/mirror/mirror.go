@@ -62,6 +62,8 @@ type Mirror struct {
 	locks   []*flock.Flock
 	jobs    *scheduler
 	records ledger
+	// limits are those of git's requests. A host counts calls to its API apart.
+	limits forge.Limits
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
 	// privateCommits has the names of the server's private repositories, whoever pushed them, by their commits, as of this pass's comparison.

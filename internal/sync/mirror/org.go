@@ -69,7 +69,6 @@ func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s lists %q, which can't be part of a git URL", org, repo.Path)
 		}
-		r.login = org.Login()
 		name := gitpush.Name(strings.Split(repo.Path, "/")...)
 		targets = append(targets, target{name: name, remote: r, listed: &listing{Repo: repo, org: org, name: name}})
 	}

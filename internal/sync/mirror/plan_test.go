@@ -31,16 +31,22 @@ func TestList(t *testing.T) {
 		"https://other.example/acme/api/\tother/api\r"+
 		"ssh://git@git.example:2222/group/sub/deep.git\n"+
 		"git://git.example/alone.git\n"+
+		"https://gerrit.example/a/tools/lint\n"+
+		"https://gitlab.example/scm/team/hooks\n"+
+		"https://git-codecommit.example/v1/repos/shop\n"+
 		"/srv/git/local.git\n"+
 		"file:///srv/git/my%20repo")
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{
-		"acme/api":             "https://git.example/acme/api.git",
-		"other/api":            "https://other.example/acme/api/",
-		"group/sub/deep":       "ssh://git@git.example:2222/group/sub/deep.git",
-		"git.example/alone":    "git://git.example/alone.git",
-		"git/local":            "/srv/git/local.git",
-		"git/my-repo-fc8ee3fa": "file:///srv/git/my%20repo",
+		"acme/api":                    "https://git.example/acme/api.git",
+		"other/api":                   "https://other.example/acme/api/",
+		"group/sub/deep":              "ssh://git@git.example:2222/group/sub/deep.git",
+		"git.example/alone":           "git://git.example/alone.git",
+		"tools/lint":                  "https://gerrit.example/a/tools/lint",
+		"scm/team/hooks":              "https://gitlab.example/scm/team/hooks",
+		"git-codecommit.example/shop": "https://git-codecommit.example/v1/repos/shop",
+		"git/local":                   "/srv/git/local.git",
+		"git/my-repo-fc8ee3fa":        "file:///srv/git/my%20repo",
 	}, urls)
 }
 

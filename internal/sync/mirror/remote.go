@@ -122,12 +122,7 @@ func (r remote) key() string {
 // name is the whole path on its host. A folder on this machine has no such root, and takes its short name.
 func (r remote) name() string {
 	parts := strings.FieldsFunc(r.path, func(c rune) bool { return c == '/' })
-	// Azure DevOps has ORG/PROJECT/_git/NAME, and v3/ORG/PROJECT/NAME by ssh.
-	if last := len(parts) - 1; last > 0 && parts[last-1] == "_git" {
-		parts = slices.Delete(parts, last-1, last)
-	} else if parts[0] == "v3" && (r.host == "ssh.dev.azure.com" || r.host == "vs-ssh.visualstudio.com") {
-		parts = parts[1:]
-	}
+	parts = r.withoutRouting(parts)
 	switch {
 	case r.host == "" || len(parts) == 0:
 		return r.shortName()
@@ -135,6 +130,23 @@ func (r remote) name() string {
 		return gitpush.Name(r.host, parts[0])
 	}
 	return gitpush.Name(parts...)
+}
+
+// withoutRouting drops the parts of a path that some hosts put in a git URL, but not in the repository's name.
+func (r remote) withoutRouting(parts []string) []string {
+	n, isWeb := len(parts), strings.HasPrefix(r.scheme, "http")
+	switch {
+	case n > 1 && parts[n-2] == "_git": // Azure DevOps: ORG/PROJECT/_git/NAME.
+		return slices.Delete(parts, n-2, n-1)
+	case n > 2 && parts[n-3] == "scm" && isWeb && !strings.Contains(r.host, "gitlab"): // Bitbucket Data Center: [CONTEXT/]scm/PROJECT/NAME.
+		return parts[n-2:]
+	case n > 2 && strings.HasPrefix(r.host, "git-codecommit."): // v1/repos/NAME.
+		return parts[2:]
+	case parts[0] == "v3" && (r.host == "ssh.dev.azure.com" || r.host == "vs-ssh.visualstudio.com"),
+		parts[0] == "a" && isWeb && (strings.HasSuffix(r.host, ".googlesource.com") || strings.Contains(r.host, "gerrit")):
+		return parts[1:]
+	}
+	return parts
 }
 
 // shortName is the last two parts of the path, or the host and its only part.

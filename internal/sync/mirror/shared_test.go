@@ -14,7 +14,7 @@ func TestAListingSpeaksForEachURLOfItsRepositories(t *testing.T) {
 		require.NoError(t, err)
 		return r
 	}
-	org, err := forge.Open(forge.Gitea, "http://host:3000/git/acme", "")
+	org, err := forge.Open(forge.Gitea, "http://host:3000/git/acme", nil)
 	require.NoError(t, err)
 	api := &listing{Repo: forge.Repo{Path: "acme/api", SSHURL: "ssh://git@ssh.host:2222/acme/api.git"}}
 	listed := []target{{remote: parse("http://host:3000/git/acme/api.git"), listed: api}}

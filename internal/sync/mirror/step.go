@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -39,7 +40,11 @@ func (m *Mirror) sync(ctx context.Context, t target) error {
 	if !mayPush {
 		return renameErr
 	}
-	return errors.Join(renameErr, m.syncContent(ctx, t))
+	err := m.syncContent(ctx, t)
+	if answerIn(err).Header.Get("Retry-After") != "" {
+		err = m.syncContent(ctx, t) // It begins by waiting.
+	}
+	return errors.Join(renameErr, err)
 }
 
 // syncContent takes steps until neither the server nor the source has moved during one.
@@ -56,6 +61,23 @@ func (m *Mirror) syncContent(ctx context.Context, t target) (err error) {
 		}
 	}
 	return err
+}
+
+// answerIn returns what an HTTP host said, if that is the cause of an error.
+func answerIn(err error) git.Answer {
+	if failure, isGits := errors.AsType[*git.Error](err); isGits {
+		return failure.Answer
+	}
+	if refusal, isRefusal := errors.AsType[*forge.Refusal](err); isRefusal {
+		return git.Answer{Status: refusal.Status, Header: refusal.Header}
+	}
+	return git.Answer{}
+}
+
+// noteLimit reports whether an error is a host's request for a pause, and remembers that for all of its repositories.
+func (m *Mirror) noteLimit(t target, err error) bool {
+	answer := answerIn(err)
+	return m.limits.Note(t.remote.address(), answer.Status, answer.Header, nil)
 }
 
 // take reports whether the source has moved on from the commit that it pushed.
@@ -108,11 +130,20 @@ func (s *step) returnToPathName(ctx context.Context) (*api.Repo, error) {
 }
 
 func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
+	if err := s.limits.Await(ctx, s.remote.address()); err != nil {
+		return false, err
+	}
 	clone := s.clone()
 	theirs, fetchErr := clone.update(ctx)
 	s.branch = &theirs
 	if ctx.Err() != nil {
 		return false, ctx.Err()
+	}
+	if s.noteLimit(s.target, fetchErr) {
+		return false, fetchErr
+	}
+	if fetchErr != nil && s.listed != nil {
+		fetchErr = s.listed.org.Advise(fetchErr, answerIn(fetchErr).Status)
 	}
 	if withdrawn, err := s.obeyDeletion(ctx, fetchErr == nil); withdrawn || err != nil {
 		return false, err
@@ -129,6 +160,7 @@ func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
 	case s.remote.host != "":
 		s.undecided, accessErr = s.followAccess(ctx, s.record, s.id, s.remote.url, fetched)
 	}
+	s.noteLimit(s.target, s.undecided)
 	if err := cmp.Or(fetchErr, accessErr); err != nil {
 		return false, err
 	}

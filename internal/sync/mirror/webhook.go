@@ -31,9 +31,9 @@ const (
 var PostReceiveHook string
 
 // Webhooks returns the handler for GitHub, GitLab, Gitea and Bitbucket, which refuses everything
-// if secret is empty. An event can hide or delete a repository, and never opens one.
+// while the secret is empty. An event can hide or delete a repository, and never opens one.
 // What is fetched, and from where, never comes from a request.
-func (m *Mirror) Webhooks(secret []byte) http.Handler {
+func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /", func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPayload))
@@ -43,6 +43,7 @@ func (m *Mirror) Webhooks(secret []byte) http.Handler {
 		}
 		// A form's signature is of the whole body at GitHub, and of the JSON alone at Gitea.
 		payload, isForm := formPayload(body)
+		secret := currentSecret()
 		signed := authentic(r.Header, body, secret) || (isForm && authentic(r.Header, payload, secret))
 		if !signed {
 			m.config.Log.Warn("refused a webhook whose signature is wrong or absent", "from", r.RemoteAddr)

@@ -41,7 +41,7 @@ func post(m *mirror.Mirror, body string, headers ...string) int {
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	m.Webhooks([]byte(secret)).ServeHTTP(w, r)
+	m.Webhooks(func() []byte { return []byte(secret) }).ServeHTTP(w, r)
 	return w.Code
 }
 

@@ -1,0 +1,84 @@
+package forge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/wait"
+)
+
+const (
+	// maxWait outlasts a limit by the minute. A longer one fails the request, so that nothing else waits behind it.
+	maxWait = 90 * time.Second
+	// defaultWait is for a rate limit that names no time.
+	defaultWait = time.Minute
+)
+
+// Limits remembers how long each host has asked to be left alone. The zero value is ready, and it is safe for concurrent use.
+type Limits struct {
+	mu    sync.Mutex
+	until map[string]time.Time
+}
+
+// Await returns once a host may be asked again, or fails at once if that is far off.
+func (l *Limits) Await(ctx context.Context, host string) error {
+	for {
+		l.mu.Lock()
+		until := l.until[host]
+		l.mu.Unlock()
+		switch left := time.Until(until); {
+		case left <= 0:
+			return nil
+		case left > maxWait:
+			return fmt.Errorf("the rate limit of %s is used up until %s", host, until.Format(time.TimeOnly))
+		case !wait.Sleep(ctx, left):
+			return ctx.Err()
+		}
+	}
+}
+
+// Note reports whether a host's answer asks for a pause, and remembers that. The body may be nil.
+func (l *Limits) Note(host string, status int, header http.Header, body []byte) bool {
+	delay, limited := rateLimit(status, header, body)
+	if !limited {
+		return false
+	}
+	// The bounds allow for a host whose clock is wrong.
+	until := time.Now().Add(min(max(delay, time.Second), time.Hour))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.until == nil {
+		l.until = map[string]time.Time{}
+	}
+	if until.After(l.until[host]) {
+		l.until[host] = until
+	}
+	return true
+}
+
+// rateLimit reports whether a request was refused for a rate limit or a planned outage, and how long that lasts.
+func rateLimit(status int, header http.Header, body []byte) (delay time.Duration, limited bool) {
+	// GitHub says it with 403 too.
+	if status != http.StatusTooManyRequests && status != http.StatusForbidden && status != http.StatusServiceUnavailable {
+		return 0, false
+	}
+	if seconds, err := strconv.ParseInt(header.Get("Retry-After"), 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second, true
+	}
+	if date, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		return time.Until(date), true
+	}
+	remaining := cmp.Or(header.Get("X-RateLimit-Remaining"), header.Get("RateLimit-Remaining"))
+	reset, err := strconv.ParseInt(cmp.Or(header.Get("X-RateLimit-Reset"), header.Get("RateLimit-Reset")), 10, 64)
+	if err == nil && remaining == "0" {
+		return time.Until(time.Unix(reset, 0)), true
+	}
+	// GitHub's secondary limit may show only in the message.
+	return defaultWait, status == http.StatusTooManyRequests || bytes.Contains(body, []byte("secondary rate limit"))
+}
