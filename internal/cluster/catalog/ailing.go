@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
@@ -20,8 +22,13 @@ const (
 	fitProbes  = 3
 	probePause = 500 * time.Millisecond
 	// probeTime is for about five requests in a row, and once for the second that it takes to learn that a store keeps no times.
-	// A store that is so slow that any leader would ail on it must fail, or the lead would go round.
 	probeTime = 3 * time.Second
+	// A probe that takes longer goes on beside the next ones, for up to slowProbeTime. slowProbes bounds those that a mount which hangs can hold.
+	slowProbeTime = 6 * storeSilence
+	slowProbes    = 32
+	// On a store that is slow for all, every leader ails now and then, and the lead must not go round. So a slow probe counts only once the
+	// leader has ailed for slowProbeFactor times as long as it took. That is time for the dozen requests with which a term begins.
+	slowProbeFactor = 2
 	// ailingRest is for a catalog that has ailed though its probes passed. Catalogs that all do would pass the lead round and round.
 	ailingRest = time.Minute
 )
@@ -35,6 +42,8 @@ type ailment struct {
 	firstFailure, lastFailure time.Time
 	// restsUntil is when it may relieve another again.
 	restsUntil time.Time
+	// leaderAilsFrom is when the entries began to say that the leader ails. It is zero while they don't.
+	leaderAilsFrom time.Time
 	// probes counts its good probes in a row while the leader ails.
 	probes int
 }
@@ -80,6 +89,24 @@ func (a *ailment) ails(now time.Time, checkpointEvery time.Duration) bool {
 	return cannotCheckpoint || now.After(a.archiveDue)
 }
 
+func (a *ailment) noteEntry(now time.Time, ailing bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case !ailing:
+		a.leaderAilsFrom = time.Time{}
+	case a.leaderAilsFrom.IsZero():
+		a.leaderAilsFrom = now
+	}
+}
+
+// outdoesLeader reports whether a probe that took so long shows a better store than the leader has.
+func (a *ailment) outdoesLeader(now time.Time, took time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return took <= probeTime || !a.leaderAilsFrom.IsZero() && now.Sub(a.leaderAilsFrom) >= slowProbeFactor*took
+}
+
 func (a *ailment) noteProbe(now time.Time, good, leads bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -102,16 +129,28 @@ func (a *ailment) canRelieve(now time.Time) bool {
 
 // watchLeader probes the store for as long as the leader ails, which may be this replica.
 func (r *replica) watchLeader() {
+	var probes errgroup.Group
+	probes.SetLimit(slowProbes)
 	for wait.Sleep(r.ctx, probePause) {
 		meta := r.state.Meta()
-		good := meta.Ailing && r.passesProbe(meta)
-		r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
+		r.ailment.noteEntry(time.Now(), meta.Ailing) // A leader that has archived is well for longer than a turn.
+		turn, endTurn := context.WithTimeout(r.ctx, probeTime)
+		probes.Go(func() error {
+			defer endTurn()
+			good := meta.Ailing && r.passesProbe(meta)
+			r.ailment.noteProbe(time.Now(), good, meta.Leader == r.name)
+			return nil
+		})
+		<-turn.Done()
 	}
+	_ = probes.Wait() // None fails.
 }
 
-// passesProbe reports whether the store shows within probeTime that it works and is current.
+// passesProbe reports whether the store works and is current, and isn't so slow that this explains the leader's ailing.
 func (r *replica) passesProbe(meta *wire.Meta) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, probeTime)
+	ctx, cancel := context.WithTimeout(r.ctx, slowProbeTime)
 	defer cancel()
-	return archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
+	began := time.Now()
+	works := archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
+	return works && r.ailment.outdoesLeader(time.Now(), time.Since(began))
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // upload stores an object as another process would.
@@ -441,8 +440,26 @@ func TestALeaderThatIsCutOffFromAFarStoreIsRelieved(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromAStoreThatTakesSecondsIsRelieved(t *testing.T) {
-	knownbug.Expect(t, "a leader that is cut off from a slow store keeps the lead, and pushes get 503")
 	requireReliefOnASlowStore(t, 2*time.Second)
+}
+
+func TestTheLeadStaysPutOnAStoreThatIsSlowForAll(t *testing.T) {
+	for _, request := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
+		t.Run(request.String(), func(t *testing.T) {
+			run(t, 3, func(t *testing.T, c *cluster) {
+				c.report()
+				c.pinObjects()
+				require.NoError(t, c.pushInto(c.store, "o/a"))
+				c.storeDelay.Store(int64(request))
+				first, _ := c.roles()
+				require.NoError(t, first.stop()) // The next leader also has the checks of a new term to make.
+				time.Sleep(2 * unfitElectionAfter)
+				second := c.begin(admin, 0).Leader
+				time.Sleep(archiveTimeout + 20*request)
+				require.Equal(t, second, c.begin(admin, 0).Leader)
+			})
+		})
+	}
 }
 
 func TestAProbeThatHangsHoldsUpNoLaterOne(t *testing.T) {
