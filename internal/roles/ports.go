@@ -60,6 +60,19 @@ func (p *ports) claim(port int) error {
 	return err
 }
 
+// inUse reports whether something listens on a name's port.
+func (p *ports) inUse(name string) bool {
+	_, err := tryListen(hostPort(loopback, p.taken[name]))
+	return errors.Is(err, syscall.EADDRINUSE)
+}
+
+// forget has address pick these names' ports anew.
+func (p *ports) forget(names []string) {
+	for _, name := range names {
+		delete(p.taken, name)
+	}
+}
+
 func (p *ports) moved(name string) bool { return p.last[name] != 0 && p.last[name] != p.taken[name] }
 
 func (p *ports) endpoint(name string) endpoint {

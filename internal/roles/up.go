@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -81,19 +84,57 @@ func (u *up) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.Ports = ports.taken
+	u.Ports = maps.Clone(ports.taken)
 	if err := u.save(u.data); err != nil {
 		return err
 	}
-	ports.handOver()
 
-	supervisor := u.supervisor(family, lock, u.log)
 	start := newStartup()
-	supervisor.OnExit = start.noteExit
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return supervisor.Run(ctx) })
+	group.Go(func() error { return u.supervise(ctx, family, ports, lock, start) })
 	group.Go(func() error { return u.welcome(ctx, start) })
 	return group.Wait()
+}
+
+// supervise runs the children until ctx ends. If another program takes a child's port while that is down, the child
+// gets a new one. The others are then restarted too, since they have its address on their command lines.
+func (u *up) supervise(ctx context.Context, f *family, ports *ports, lock *os.File, start *startup) (err error) {
+	for {
+		ports.handOver()
+		round, endRound := context.WithCancel(ctx)
+		children := u.supervisor(f, lock, u.log)
+		children.OnExit = func(exit supervisor.Exit) {
+			if exit.Failed && len(u.lostPorts(ports, exit.Name)) > 0 {
+				u.log.Warn("another program has taken a process's port, so all restart with a new one for it", "name", exit.Name)
+				endRound()
+			}
+			start.noteExit(exit)
+		}
+		err = children.Run(round)
+		endRound()
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		for _, child := range f.children {
+			ports.forget(u.lostPorts(ports, child.Name))
+		}
+		f, err = u.plan(ports)
+		if err != nil {
+			return err
+		}
+		for i, child := range f.children {
+			f.children[i].Env = slices.Concat(child.Env, child.RestartEnv)
+		}
+	}
+}
+
+// lostPorts names the ports of a child that is down on which something else listens, and which it can leave.
+func (u *up) lostPorts(ports *ports, child string) []string {
+	names := []string{child, child + "-metrics", child + "-http"}
+	if u.EtcdMembers == 1 {
+		names = append(names, child+"-peer")
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !ports.inUse(name) })
 }
 
 // settleFlags reconciles the flags with the last run's settings.

@@ -252,3 +252,34 @@ func TestMetricsAreOpenAndProfilesAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildWhosePortIsTakenGetsAnother(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{harness.Etcd, harness.Catalog, harness.Shard, harness.Gateway} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Up(t, "--shards", "1", "--nodes", "1")
+			push(t, c.URL, c.AdminToken, "before")
+			var squatter net.Listener
+			harness.Eventually(t, "the port to be taken before the child is back", func(context.Context) (err error) {
+				child, runs := children(t, c.Dir)[role+"-0"]
+				if !runs {
+					return errors.New("it is down")
+				}
+				c.Processes(role)[0].Kill(t)
+				squatter, err = net.Listen("tcp", child.Addr)
+				return err
+			})
+			defer squatter.Close()
+			harness.Eventually(t, "the child to move", func(context.Context) error {
+				child, runs := children(t, c.Dir)[role+"-0"]
+				if !runs || child.Addr == squatter.Addr().String() {
+					return errors.New("it hasn't")
+				}
+				return nil
+			})
+			awaitFound(t, c.URL, c.AdminToken, "before")
+			push(t, c.URL, c.AdminToken, "after")
+		})
+	}
+}
