@@ -83,6 +83,5 @@ Those figures are calculated. No shard that outgrows its cache was measured.
 | What | Gap |
 |---|---|
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
-| [That a readable file has a copy under another extension](bugs/time-tells-a-little-of-private-code.md) | About 0.1 ms, in one shard |
 | A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block, by the code |
 | How much is stored | |

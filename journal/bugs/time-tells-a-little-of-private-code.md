@@ -24,11 +24,12 @@ On one shard, the median gap of 1,500 turns went from 420 µs to 3 and 10 µs in
 **A fix that failed.** Docs whose locations differ were checked against the caller's locations, as a request came to them. A tester of sights showed that the check was the tell, since it ran only for a right guess: 1 to 1.4 ms.
 After 400,000 files were renamed, it also cost a search for their old language 492 ms.
 
-**Fix.** Such a doc is listed under no label, and passes for all. No guess then differs from another.
+**A half fix.** Such a doc was listed under no label, and passed for all. No guess then differed from another, but time still told that a file had some copy under another extension.
 
-**What is open.** Time still tells that a file has some copy under another extension, by the same 0.1 ms. Ending that needs labels for each caller's own locations, which is what the check was.
-Labels from public locations alone would serve only strangers, and would still have deleted copies. That wasn't built.
+**Fix.** Labels became part of the shard's sights. A label's set has the docs that have it at a live public location, and a doc leaves it when the last of those ends.
+Each private position keeps its own two labels, in 4 bytes, and a request adds the caller's docs that have the wanted one. It also adds what ended after its epoch.
+Unlike the check that failed, this is done before any candidate is met, so its work follows only what the caller can read. We had expected it to need a new format, and it needed none.
 
-**Tests.** `TestWorkTellsNothingOfAPrivateCopysExtension` and `TestRenamedFilesDoNotSlowASearchByTheirOldLanguage`. `TestWorkTellsNothingOfWhetherAPrivateCopyHasAnotherExtension` is expected to fail.
+**Tests.** `TestWorkTellsNothingOfAPrivateCopysExtension`, `TestWorkTellsNothingOfWhetherAPrivateCopyHasAnotherExtension`, `TestWorkTellsNothingOfAnUnreadableCopy` and `TestLabelsFollowTheEpochAndTheCaller`.
 
-**Cost.** 8 bytes for each doc. A search with `lang:` rules out a doc with differing locations by those, and not by its label.
+**Cost.** A search with `lang:` reads the labels of each of the caller's private files, in a pass like the one that makes their sight. A deletion now changes two labels' sets.

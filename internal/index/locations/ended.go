@@ -3,6 +3,7 @@ package locations
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
@@ -67,18 +68,39 @@ func (e Ref) end(newer Spans) uint64 {
 	return end
 }
 
-// PublicPeriod returns epochs between which all of the blob's public locations are live. If one is still, until is Forever, and since may be too late.
-func (spans Spans) PublicPeriod() (since, until uint64) {
-	since = Forever
-	for i := len(spans) - 1; i >= 0; i-- {
-		s := spans[i]
-		for e := (Ref{s.run, s.first}); s.tiers&^Private != 0 && e.n < s.end && until != Forever; e.n++ {
-			if e.Word().IsPublic() {
-				since, until = min(since, e.epoch()), max(until, e.end(spans[i+1:]))
-			}
+// Period is epochs between which all of some locations are live. If one is still, Until is Forever, and Since may be too late.
+type Period struct{ Since, Until uint64 }
+
+// never is the Period of no locations.
+var never = Period{Since: Forever}
+
+// IsOpen reports whether a location is live at the newest epoch.
+func (p Period) IsOpen() bool { return p.Until == Forever }
+
+// Ending returns that of a doc which had the period. It is no earlier than an epoch by which all other endings were known.
+func (p Period) Ending(doc uint32, known uint64) segment.Ending {
+	return segment.Ending{Since: p.Since, Epoch: max(p.Until, known), Number: doc}
+}
+
+// withPublic adds the times for which the public events in [e, end) govern their locations, given the blob's events in newer runs.
+func (p Period) withPublic(e Ref, end uint32, newer Spans) Period {
+	for ; e.n < end && !p.IsOpen(); e.n++ {
+		if e.Word().IsPublic() {
+			p = Period{min(p.Since, e.epoch()), max(p.Until, e.end(newer))}
 		}
 	}
-	return since, until
+	return p
+}
+
+// PublicPeriod returns that of the blob's public locations.
+func (spans Spans) PublicPeriod() Period {
+	period := never
+	for i, s := range slices.Backward(spans) {
+		if s.tiers&^Private != 0 {
+			period = period.withPublic(Ref{s.run, s.first}, s.end, spans[i+1:])
+		}
+	}
+	return period
 }
 
 // Positioner finds the positions of a run's events. It is quickest if they come in order.

@@ -2,6 +2,7 @@ package locations
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/spur-search/spur/internal/search/planner"
@@ -17,9 +18,10 @@ const (
 	AnyExtension Label = 2 * labelsOfOneKind
 	// NoExtension is that of a name with no dot.
 	NoExtension = AnyExtension + 1
-	// LabelsOfLocation counts those of a location: its language's and its extension's.
-	LabelsOfLocation = 2
 )
+
+// Labels are those of a location: its language's and its extension's.
+type Labels [2]Label
 
 // LanguageLabel returns a language's label.
 func LanguageLabel(name string) Label {
@@ -50,26 +52,62 @@ func ExtensionLabel(path []byte) (label Label, ok bool) {
 // WithExtension returns the positions whose path has a label.
 func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint32(label)) }
 
-// AppendLabels appends the labels of each of the blob's groups that has more than tombstones. They may repeat.
-func (spans Spans) AppendLabels(dst []Label) []Label {
-	for _, s := range spans {
-		for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
-			if e.group().flags&classified != 0 {
-				labels := e.Labels()
-				dst = append(dst, labels[:]...)
+// LabelPeriod is the Period of a blob's public locations that have a label.
+type LabelPeriod struct {
+	Label Label
+	Period
+}
+
+// PublicLabels returns one for each label that a span's events may have given the blob, or taken from it. The span is
+// one of the spans. It reuses buffer's memory, and reads the others only until it has found each label to be live.
+func (spans Spans) PublicLabels(changed Span, buffer []LabelPeriod) []LabelPeriod {
+	all := spans.labelsTouchedBy(changed, buffer[:0])
+	undecided := len(all)
+	for i, s := range slices.Backward(spans) {
+		for group := (Ref{s.run, s.first}); s.tiers&^Private != 0 && group.n < s.end && undecided > 0; group.n = group.groupEnd() {
+			for _, label := range group.Labels() {
+				at, isTouched := slices.BinarySearchFunc(all, label, compareLabel)
+				if !isTouched || all[at].IsOpen() {
+					continue
+				}
+				all[at].Period = all[at].withPublic(group, group.groupEnd(), spans[i+1:])
+				if all[at].IsOpen() {
+					undecided--
+				}
 			}
 		}
 	}
-	return dst
+	return all
+}
+
+func compareLabel(p LabelPeriod, label Label) int { return cmp.Compare(p.Label, label) }
+
+// labelsTouchedBy adds those of a span's groups to a sorted list. A group of tombstones has its language in an older run.
+func (spans Spans) labelsTouchedBy(s Span, all []LabelPeriod) []LabelPeriod {
+	for group := (Ref{s.run, s.first}); group.n < s.end; group.n = group.groupEnd() {
+		classed := group
+		if group.group().flags&classified == 0 {
+			classed, _ = spans.classed(group.groupKey())
+		}
+		if classed.run == nil {
+			continue
+		}
+		for _, label := range classed.Labels() {
+			if at, found := slices.BinarySearchFunc(all, label, compareLabel); !found {
+				all = slices.Insert(all, at, LabelPeriod{label, never})
+			}
+		}
+	}
+	return all
 }
 
 // Labels returns the location's.
-func (e Ref) Labels() [LabelsOfLocation]Label {
+func (e Ref) Labels() Labels {
 	extension, ok := ExtensionLabel(e.Path())
 	if !ok {
 		extension = NoExtension
 	}
-	return [...]Label{LanguageLabel(e.Language()), extension}
+	return Labels{LanguageLabel(e.Language()), extension}
 }
 
 // labelSet has a bit for each label.

@@ -179,11 +179,15 @@ func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
 	good := mustBuild(t, events...).data
 	walks := map[string]func(*Run, Spans){
 		"Languages": func(_ *Run, spans Spans) { _ = slices.Collect(spans.Languages()) },
-		"Labels":    func(_ *Run, spans Spans) { spans.AppendLabels(nil) },
-		"Best":      func(_ *Run, spans Spans) { spans.Best(5, pathRejecter{}, 3, nil) },
-		"Each":      func(_ *Run, spans Spans) { spans.Each(5, pathRejecter{}, func(Ref) {}) },
-		"Page":      func(_ *Run, spans Spans) { spans.Page(5, pathRejecter{}, Event{}, 3, nil) },
-		"Narrow":    func(r *Run, _ Spans) { r.Narrow(nil, List{0, 1, 2, 3, 4, 5}) },
+		"Labels": func(_ *Run, spans Spans) {
+			for _, s := range spans {
+				spans.PublicLabels(s, nil)
+			}
+		},
+		"Best":   func(_ *Run, spans Spans) { spans.Best(5, pathRejecter{}, 3, nil) },
+		"Each":   func(_ *Run, spans Spans) { spans.Each(5, pathRejecter{}, func(Ref) {}) },
+		"Page":   func(_ *Run, spans Spans) { spans.Page(5, pathRejecter{}, Event{}, 3, nil) },
+		"Narrow": func(r *Run, _ Spans) { r.Narrow(nil, List{0, 1, 2, 3, 4, 5}) },
 	}
 	faults := map[string]int{}
 	for bit := range len(good) * 8 {

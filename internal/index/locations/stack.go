@@ -98,13 +98,21 @@ func (s Span) around(key groupKey) Span {
 
 // Class returns the blob's class at a path with these attributes, if any run knows it.
 func (spans Spans) Class(path []byte, attributes linguist.Attributes) (Class, bool) {
+	e, ok := spans.classed(groupKey{path, attributes})
+	if !ok {
+		return Class{}, false
+	}
+	return Class{e.Language(), e.Flags()}, true
+}
+
+// classed returns an event of a group that has a key, and more than tombstones.
+func (spans Spans) classed(key groupKey) (Ref, bool) {
 	for _, s := range spans {
-		if group, found := s.seekGroup(groupKey{path, attributes}); found && s.run.groups[group].flags&classified != 0 {
-			e := Ref{s.run, s.run.groups[group].firstEvent}
-			return Class{e.Language(), e.Flags()}, true
+		if group, found := s.seekGroup(key); found && s.run.groups[group].flags&classified != 0 {
+			return Ref{s.run, s.run.groups[group].firstEvent}, true
 		}
 	}
-	return Class{}, false
+	return Ref{}, false
 }
 
 // Tiers returns those that the blob may have at any kept epoch. It is empty if the blob has no location at any.

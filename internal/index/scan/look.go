@@ -43,6 +43,7 @@ func (r *request) look() {
 func (r *request) lookAt(s *shardView) {
 	runSights, contentSights := r.runSightArena.Make(len(s.Stack)), r.contentSightArena.Make(len(s.Contents))
 	ownLists := r.listArena.Make(len(s.Stack))
+	s.ownLists = ownLists
 	for i := range s.Contents {
 		contentSights[i] = r.publicSightOf(&s.Sights.contents[i])
 	}
@@ -112,8 +113,8 @@ func (r *request) withhold(sights []locations.Sight) {
 // addOwnDocs adds those of a run's private docs whose positions are in the caller's sight of it, given their lists.
 func (r *request) addOwnDocs(sight *segment.Sight, private *privateDocs, lists locations.List, positions *locations.Sight) {
 	const costOfDoc, docsAtOnce = 5, 4096
-	for i := range lists.IndexesIn(private.lists) {
-		for docs := range slices.Chunk(private.docs[private.starts[i]:private.starts[i+1]], docsAtOnce) {
+	for first, end := range private.rangesOf(lists) {
+		for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
 			if !r.spend(len(docs) * costOfDoc) {
 				return
 			}

@@ -29,6 +29,8 @@ type contentSights struct {
 	// public has the docs that have a live public location at the newest epoch.
 	public  segment.Sight
 	endings segment.Endings
+	// labelled divides those by the languages and extensions of their public locations.
+	labelled publicLabels
 	// private is by run.
 	private []privateDocs
 }
@@ -39,11 +41,25 @@ type privateDocs struct {
 	lists  locations.List
 	starts []uint32
 	docs   []segment.Placed
+	// labels has those of each doc's position.
+	labels []locations.Labels
 }
 
-// listedDoc is a doc with its position's reader list.
+// rangesOf yields where the docs of some reader lists begin and end.
+func (p *privateDocs) rangesOf(lists locations.List) iter.Seq2[uint32, uint32] {
+	return func(yield func(first, end uint32) bool) {
+		for i := range lists.IndexesIn(p.lists) {
+			if !yield(p.starts[i], p.starts[i+1]) {
+				return
+			}
+		}
+	}
+}
+
+// listedDoc is a doc with its position's reader list and labels.
 type listedDoc struct {
-	list uint32
+	list   uint32
+	labels locations.Labels
 	segment.Placed
 }
 
@@ -53,12 +69,12 @@ func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
 	}
 	order := func(doc listedDoc) uint64 { return uint64(doc.list)<<32 | uint64(doc.Position) }
 	slices.SortFunc(all, sched.Paced(pacer, func(a, b listedDoc) int { return cmp.Compare(order(a), order(b)) }))
-	p := privateDocs{docs: make([]segment.Placed, len(all))}
+	p := privateDocs{docs: make([]segment.Placed, len(all)), labels: make([]locations.Labels, len(all))}
 	for i, doc := range all {
 		if i == 0 || doc.list != all[i-1].list {
 			p.lists, p.starts = append(p.lists, doc.list), append(p.starts, uint32(i))
 		}
-		p.docs[i] = doc.Placed
+		p.docs[i], p.labels[i] = doc.Placed, doc.labels
 	}
 	p.starts = append(p.starts, uint32(len(all)))
 	return p
@@ -123,6 +139,7 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 	known, from := d.earlierOf(in)
 	next := contentSights{segment: in.Segment, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
+	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
 	for i, run := range d.stack {
 		if met := slices.Index(from.stack, run); met >= 0 {
 			next.private[i] = known.private[met]
@@ -132,27 +149,29 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 		var private []listedDoc
 		for doc, span := range d.inBoth(in.Segment, run) {
 			for list, position := range positions.Private(span) {
-				private = append(private, listedDoc{list, segment.Placed{Position: position, Extent: in.Extent(doc)}})
+				private = append(private, listedDoc{list, run.At(position).Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
 			}
 			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
+				d.spans = d.stack.Find(in.Key(doc).ID, d.spans)
 				endings = d.updatePublic(&next, doc, from.lastEpoch, endings)
+				labels.update(doc, span, d.spans)
 			}
 		}
 		next.private[i] = newPrivateDocs(private, d.pacer)
 	}
 	next.endings = known.endings.With(endings, d.horizon)
+	next.labelled = labels.finish(d.horizon)
 	return next
 }
 
-// updatePublic puts a doc in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
+// updatePublic puts the doc of d.spans in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
 func (d *derivation) updatePublic(in *contentSights, doc uint32, known uint64, endings []segment.Ending) []segment.Ending {
-	d.spans = d.stack.Find(in.segment.Key(doc).ID, d.spans)
-	switch since, until := d.spans.PublicPeriod(); {
-	case until == locations.Forever:
+	period := d.spans.PublicPeriod()
+	if period.IsOpen() {
 		in.public.Add(in.segment.Extent(doc))
-	case in.public.Has(doc) || until > known:
+	} else if in.public.Has(doc) || period.Until > known {
 		in.public.Remove(in.segment.Extent(doc))
-		endings = append(endings, segment.Ending{Since: since, Epoch: max(until, known), Number: doc})
+		endings = append(endings, period.Ending(doc, known))
 	}
 	return endings
 }

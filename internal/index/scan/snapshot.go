@@ -51,7 +51,6 @@ type Holder interface {
 type Content struct {
 	*segment.Segment
 	Promoted Promotions
-	Labels   Labels
 }
 
 // Promotions lists, for each tier, the docs that have gained a location of that tier

@@ -26,7 +26,7 @@ func TestCandidatesKeepToSetsOfDocs(t *testing.T) {
 					steps[step], members[i][doc] = append(steps[step], doc), true
 				}
 			}
-			sets[i] = s.Adding(s.Adding(DocSet{}, steps[0]), steps[1])
+			sets[i] = s.Changed(s.SetOf(steps[0]), steps[1], nil)
 		}
 		c := s.Using(new(Scratch)).CandidatesWithin(Compile(literal("needle"), r.IntN(2) == 0), Within{sets[:1], sets[1:]})
 		for doc := range s.Len() {

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -104,4 +106,68 @@ func TestRenamedFilesDoNotSlowASearchByTheirOldLanguage(t *testing.T) {
 	w.push(1, after)
 	require.Less(t, w.totalWork(w.now("content:absent lang:javascript"), scan.Run{})["a search"], 20*time.Microsecond)
 	require.Len(t, w.find("alpha lang:python", scan.Run{}), 1000)
+}
+
+func TestWorkTellsNothingOfAnUnreadableCopy(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	copied := babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
+	hidden := map[string]func(w *world, path, text string){
+		"private": func(w *world, path, text string) {
+			w.setWord(guessed.repo, access.Private(guessed.list))
+			w.push(guessed.repo, map[string]string{path: text})
+			w.settle(w.shards[0])
+		},
+		"deleted": func(w *world, path, text string) {
+			w.push(guessed.repo, map[string]string{path: text})
+			w.settle(w.shards[0])
+			w.push(guessed.repo, map[string]string{path: deleted})
+		},
+		"made private": func(w *world, path, text string) {
+			w.push(guessed.repo, map[string]string{path: text})
+			w.settle(w.shards[0])
+			w.setWord(guessed.repo, access.Private(guessed.list))
+		},
+	}
+	for name, hide := range hidden {
+		for original, repo := range map[string]uint32{"public": 1, "the member's": 2} {
+			t.Run(fmt.Sprintf("the copy is %s and the file %s", name, original), func(t *testing.T) {
+				t.Parallel()
+				with := func(path, text string) *world {
+					w := newWorld(t, 1)
+					w.pushReadable()
+					w.push(repo, map[string]string{"copied.go": copied})
+					hide(w, path, text)
+					return w
+				}
+				same := with("a.go", copied)
+				for _, path := range []string{"a.py", "a." + guessed.extension} {
+					assertSameWork(t, with(path, copied), same, (*world).now)
+				}
+			})
+		}
+	}
+}
+
+func TestLabelsFollowTheEpochAndTheCaller(t *testing.T) {
+	w := labelledWorld(t)
+	w.setWord(3, access.Private(1))
+	epochs := []uint64{w.epoch()}
+	for _, change := range []func(){
+		func() { w.push(3, map[string]string{"own.rb": "alpha 0 7\n"}) },
+		func() { w.push(1, map[string]string{"f7.c": deleted, "f7.rb": "alpha 0 7\n", "g7.rb": "alpha 0 7\n"}) },
+		func() { w.push(1, map[string]string{"f7.rb": deleted}) },
+		func() { w.push(1, map[string]string{"g7.rb": deleted, "f7.c": "alpha 0 7\n"}) },
+		func() { w.setWord(1, access.Private(1)) },
+		func() { w.shards[0] = w.open(w.checkpoint(w.shards[0])) },
+	} {
+		change()
+		epochs = append(epochs, w.epoch())
+		for _, epoch := range epochs {
+			for _, source := range []string{`"alpha 0 7" lang:ruby`, `"alpha 0 7" path:*.c`} {
+				w.check(all(view(source, epoch, w.epoch())), scan.Run{})
+				w.check(all(view(source, epoch, w.epoch())), member(1))
+			}
+		}
+	}
 }

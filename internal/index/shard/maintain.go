@@ -305,10 +305,6 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 				return err
 			}
 			seg.Find(blob.ID{}) // The first call builds a table, which a search or Apply would otherwise wait for.
-			merged[0], err = merged[0].labelled(ctx, snap.stack)
-			if err != nil {
-				return err
-			}
 		}
 		sights, err := s.prepareSights(ctx, func(v *version) ([]content, []run) { return merged, v.runs })
 		if err != nil {

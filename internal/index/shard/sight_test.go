@@ -574,7 +574,6 @@ func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
 }
 
 func TestWorkTellsNothingOfWhetherAPrivateCopyHasAnotherExtension(t *testing.T) {
-	knownbug.Expect(t, "a search's time tells that a file has a copy under some other extension, though the caller can't read that")
 	with := func(path string) *world {
 		w, copied := newWorld(t, 1), babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
 		w.pushReadable()

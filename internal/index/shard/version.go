@@ -122,8 +122,6 @@ type content struct {
 	*segment.Segment
 	*part
 	promoted scan.Promotions
-	// labels is nil for a pushed segment, until it is merged.
-	labels scan.Labels
 	// dropping holds the docs that a merge is dropping, which no new push may depend on. It may be nil.
 	dropping *roaring.Bitmap
 }
@@ -163,7 +161,7 @@ func stackOf(runs []run) locations.Stack {
 func searchable(contents []content) []scan.Content {
 	all := make([]scan.Content, len(contents))
 	for i, c := range contents {
-		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted, Labels: c.labels}
+		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted}
 	}
 	return all
 }
@@ -297,17 +295,13 @@ func (c content) with(gained scan.Promotions) content {
 	return c
 }
 
-// promote returns c with the promotions and labels that a run calls for, by walking whichever is quicker.
+// promote returns c with the promotions that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
 	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
-	labeller := scan.NewLabeller(c.Segment, c.labels)
 	var spans locations.Spans
 	visit := func(doc uint32, id blob.ID) {
 		spans = locations.Stack{r}.Find(id, spans)
 		unpromoted.Promote(gained, doc, spans.Tiers())
-		if c.labels != nil {
-			labeller.Add(doc, spans)
-		}
 	}
 	if int(c.Len()) < r.Blobs() {
 		for doc := range c.Len() {
@@ -320,23 +314,7 @@ func (c content) promote(r *locations.Run) content {
 			}
 		}
 	}
-	c.labels = labeller.Labels()
 	return c.with(gained)
-}
-
-// labelled returns c with the labels of all of a stack's locations. From then on, promote keeps them whole.
-func (c content) labelled(ctx context.Context, stack locations.Stack) (content, error) {
-	labeller := scan.NewLabeller(c.Segment, scan.Labels{})
-	var spans locations.Spans
-	for doc := range c.Len() {
-		if err := sched.Pause(ctx); err != nil {
-			return c, err
-		}
-		spans = stack.Find(c.Key(doc).ID, spans)
-		labeller.Add(doc, spans)
-	}
-	c.labels = labeller.Labels()
-	return c, nil
 }
 
 // latest is an epoch at which every event counts.

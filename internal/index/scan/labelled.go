@@ -1,0 +1,143 @@
+package scan
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// publicLabels has, for each language and extension, a segment's docs that have it at a live public location.
+// With it, lang: and path:*.c narrow a term's posting lists before any location is read. It is immutable.
+//
+// A label belongs to a location, and a doc may have many. If a label that a doc has only where the caller can't
+// read let it pass, the work on that doc would tell them so. So a doc leaves a label's set when its last public
+// location with that label ends. A request adds what ended after its epoch, and its caller's own locations.
+// What it then has is a function of the locations in its sight, and of no others.
+type publicLabels map[locations.Label]*labelledDocs
+
+// labelledDocs are those that have one label now, and those that lately lost it.
+type labelledDocs struct {
+	docs    segment.DocSet
+	endings segment.Endings
+}
+
+var noLabelledDocs = new(labelledDocs)
+
+func (all publicLabels) of(label locations.Label) *labelledDocs {
+	if docs, ok := all[label]; ok {
+		return docs
+	}
+	return noLabelledDocs
+}
+
+// labeller derives a segment's publicLabels from earlier ones.
+type labeller struct {
+	segment *segment.Segment
+	// known has all that happened up to the epoch knownUntil.
+	known      publicLabels
+	knownUntil uint64
+	changes    map[locations.Label]*labelChange
+	periods    []locations.LabelPeriod
+}
+
+// labelChange is what has happened to one label's docs. They may repeat.
+type labelChange struct {
+	gained, lost []uint32
+	endings      []segment.Ending
+}
+
+// update takes a doc, its blob's events in a new run, and all its blob's events.
+func (l *labeller) update(doc uint32, changed locations.Span, spans locations.Spans) {
+	if first, end := l.segment.Blocks(doc); first == end { // No list has it. The empty file has millions of paths.
+		return
+	}
+	l.periods = spans.PublicLabels(changed, l.periods)
+	for _, period := range l.periods {
+		had := l.segment.Holds(l.known.of(period.Label).docs, doc)
+		switch {
+		case period.IsOpen() && !had:
+			change := l.changeOf(period.Label)
+			change.gained = append(change.gained, doc)
+		case !period.IsOpen() && (had || period.Until > l.knownUntil):
+			change := l.changeOf(period.Label)
+			change.lost = append(change.lost, doc)
+			change.endings = append(change.endings, period.Ending(doc, l.knownUntil))
+		}
+	}
+}
+
+func (l *labeller) changeOf(label locations.Label) *labelChange {
+	if l.changes == nil {
+		l.changes = map[locations.Label]*labelChange{}
+	}
+	if l.changes[label] == nil {
+		l.changes[label] = new(labelChange)
+	}
+	return l.changes[label]
+}
+
+// finish returns labels that are right for epochs from a horizon on.
+func (l *labeller) finish(horizon uint64) publicLabels {
+	if len(l.changes) == 0 {
+		return l.known
+	}
+	all := maps.Clone(l.known)
+	if all == nil {
+		all = publicLabels{}
+	}
+	for label, change := range l.changes {
+		old := l.known.of(label)
+		next := &labelledDocs{l.segment.Changed(old.docs, change.gained, change.lost), old.endings.With(change.endings, horizon)}
+		if next.docs.IsEmpty() && len(next.endings) == 0 {
+			delete(all, label)
+		} else {
+			all[label] = next
+		}
+	}
+	return all
+}
+
+// labelledDocs returns the docs that the query's languages and extensions allow, in one of the contents of the shard being read.
+func (r *request) labelledDocs(index int) segment.Within {
+	if len(r.labels) == 0 {
+		return nil
+	}
+	in := &r.reading.Sights.contents[index]
+	within := make(segment.Within, len(r.labels))
+	for i, choices := range r.labels {
+		others := r.ownDocsLabelled(in, choices)
+		for _, label := range choices {
+			public := in.labelled.of(label)
+			within[i] = append(within[i], public.docs)
+			others = slices.AppendSeq(others, public.endings.At(r.view.ContentEpoch))
+		}
+		r.spend(len(others) * costOfTest)
+		within[i] = append(within[i], in.segment.SetOf(others))
+	}
+	return within
+}
+
+// ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's sight.
+// It finds them all even if the request must stop, since a scan trusts its streams after that.
+func (r *request) ownDocsLabelled(in *contentSights, labels []locations.Label) (docs []uint32) {
+	const costOfDoc = 2
+	for run := range in.private {
+		private, sight := &in.private[run], r.reading.runSights[run]
+		lists := private.lists
+		if r.reading.ownLists != nil {
+			lists = r.reading.ownLists[run]
+		}
+		for first, end := range private.rangesOf(lists) {
+			for i := first; i < end; i++ {
+				own := private.labels[i]
+				if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && sight.Has(private.docs[i].Position) {
+					docs = append(docs, private.docs[i].Extent.Doc())
+				}
+			}
+			r.spend(int(end-first) * len(labels) * costOfDoc)
+		}
+	}
+	return docs
+}
