@@ -5,6 +5,7 @@ package cli_test
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,23 @@ func TestLinksFollowTheOrigin(t *testing.T) {
 	require.NoError(t, err)
 	clone.Commit(files{"b.go": "more\n"})
 	require.Contains(t, linkWith("https://mirror.example.com/new/r.git"), "github.example.com/new/r/blob/", "it is still the same source")
+}
+
+func TestABadOriginChangesNothing(t *testing.T) {
+	t.Parallel()
+	s, good := newUser(t).site(t), api.Origin{Place: "host/o/r", HostID: "7"}
+	_, err := s.admin.CreateRepo(t.Context(), "o/r", api.RepoSettings{Origin: &good})
+	require.NoError(t, err)
+	for _, patch := range []api.RepoPatch{
+		{Origin: &api.Origin{Place: "here"}, Source: new("there")},
+		{Origin: &api.Origin{HostID: "8"}},
+		{Origin: &api.Origin{Place: "two\nlines"}},
+		{Origin: &api.Origin{Place: "here", Sync: strings.Repeat("0", 65)}},
+	} {
+		err := s.admin.PatchRepo(t.Context(), "o/r", patch)
+		require.True(t, api.HasCode(err, api.CodeInvalidRequest), "%+v: %v", patch.Origin, err)
+	}
+	repo, err := s.admin.Repo(t.Context(), "o/r")
+	require.NoError(t, err)
+	require.Equal(t, good, repo.Origin)
 }

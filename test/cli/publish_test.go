@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -44,4 +47,35 @@ func TestClosingAFolderReachesWhatItLeavesOut(t *testing.T) {
 	require.Zero(t, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
 	require.Contains(t, u.run("push", "--public=false", src.Path).Stderr, "outer/inner is now private")
 	require.Equal(t, 1, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
+}
+
+func TestUpSaysThatItNoLongerFollowsASharedFolder(t *testing.T) {
+	t.Parallel()
+	dir := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"a": "first\n"})
+	s := newUser(t, dir.Path).site(t)
+	anyone, err := client.New(client.Config{Server: s.URL})
+	require.NoError(t, err)
+	awaitStale := func(want int) {
+		harness.Eventually(t, fmt.Sprint(want, " stale"), func(ctx context.Context) error {
+			answer, err := anyone.Search(ctx, api.SearchRequest{Query: "first"})
+			if err == nil && answer.Stale.Repos != want {
+				return fmt.Errorf("it says %+v", answer.Stale)
+			}
+			return err
+		})
+	}
+	s.awaitHolders(s.AdminToken, "first", "me/site")
+	s.must("repo", "set", "me/site", "--public")
+	dir.Write(files{"b": "second\n"})
+	awaitStale(1)
+	s.finds(stranger, "second")
+
+	s.must("push", "--repo=me/site", dir.Path)
+	awaitStale(0)
+	s.finds(stranger, "second", "me/site")
+
+	dir.Write(files{"b": "third\n"})
+	awaitStale(1)
+	s.must("repo", "set", "me/site", "--public=false")
+	s.awaitHolders(s.AdminToken, "third", "me/site")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
@@ -161,4 +162,22 @@ func checkSources(t *testing.T, c *harness.Cluster, dir string) {
 	require.NoError(t, json.Unmarshal(listRepos(t, c), &today))
 	require.NotEmpty(t, then.Repos)
 	require.Equal(t, then, today)
+	checkOrigins(t, c)
+}
+
+// checkOrigins looks for what the earlier clients wrote into the text of their sources.
+func checkOrigins(t *testing.T, c *harness.Cluster) {
+	var list api.RepoList
+	require.NoError(t, json.Unmarshal(listRepos(t, c), &list))
+	origins := map[string]api.Origin{}
+	for _, repo := range list.Repos {
+		require.NotContains(t, repo.Origin.Place, " ")
+		origins[repo.Name] = repo.Origin
+	}
+	closed := origins["org/closes"]
+	require.Equal(t, "3", closed.HostID)
+	require.NotZero(t, closed.Private)
+	require.Equal(t, closed.Sync, origins["org/open"].Sync)
+	require.Len(t, closed.Sync, 16)
+	require.Zero(t, origins["org/open"].Private)
 }

@@ -29,18 +29,18 @@ func TestFormerNames(t *testing.T) {
 	list := func(token, query string) []api.FormerName {
 		return as[api.FormerNameList](c, c.ok(token, "GET former-names"+query, "")).Names
 	}
-	renamed := api.FormerName{Name: "acme/renamed", Source: "renamed", CurrentName: "acme/third"}
+	renamed := api.FormerName{Name: "acme/renamed", Source: "renamed", Origin: api.Origin{Place: "renamed"}, CurrentName: "acme/third"}
 	require.Equal(t, []api.FormerName{
-		{Name: "acme/deleted", Source: "deleted", Deleted: true},
-		{Name: "acme/moved", Source: "moved", CurrentName: "corp/secret"},
+		{Name: "acme/deleted", Source: "deleted", Origin: api.Origin{Place: "deleted"}, Deleted: true},
+		{Name: "acme/moved", Source: "moved", Origin: api.Origin{Place: "moved"}, CurrentName: "corp/secret"},
 		renamed,
-		{Name: "acme/second", Source: "renamed", CurrentName: "acme/third"},
+		{Name: "acme/second", Source: "renamed", Origin: api.Origin{Place: "renamed"}, CurrentName: "acme/third"},
 	}, list(root, ""))
 
 	hook := as[api.Token](c, c.ok(root, "POST tokens", `{"user": "hook", "push": ["acme"]}`)).Token
 	require.Equal(t, []api.FormerName{renamed}, list(hook, "?name=ACME/renamed"))
 	require.Empty(t, list(hook, "?name=acme/rename"))
-	require.Equal(t, []api.FormerName{{Name: "acme/moved", Source: "moved"}}, list(hook, "?name=acme/moved"))
+	require.Equal(t, []api.FormerName{{Name: "acme/moved", Source: "moved", Origin: api.Origin{Place: "moved"}}}, list(hook, "?name=acme/moved"))
 	c.refused(api.CodeForbidden, hook, "GET former-names", "")
 	c.refused(api.CodeForbidden, hook, "GET former-names?name=corp/old", "")
 	c.refused(api.CodeForbidden, c.token("ann"), "GET former-names?name=acme/renamed", "")

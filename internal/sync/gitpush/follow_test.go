@@ -236,3 +236,16 @@ func TestAFollowerSaysOnceThatARepositoryIsNowLeftOut(t *testing.T) {
 	}
 	require.Equal(t, 1, strings.Count(log.String(), "repo=outer/inner"))
 }
+
+func TestAFollowerClearsAnEarlierOnesReport(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
+	look := startFollower(t, s, site.Path)
+	s.Share("me/site")
+	site.Write(pushtest.Files{"a": "2"})
+	look()
+	require.Contains(t, s.Repo("me/site").SyncError, "--repo")
+
+	pushAs(t, s, "me/site", site.Path)
+	startFollower(t, s, site.Path)
+	require.Empty(t, s.Repo("me/site").Sync)
+}

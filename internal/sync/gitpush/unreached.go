@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -37,55 +38,69 @@ func (f *Found) findUnreached(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	f.onServer = onServer
-	met := f.places()
+	reached, listed := f.places(), map[string]bool{}
 	for _, dir := range f.searched {
-		paths := pathsUnder(dir, byFolder)
-		for _, path := range paths {
-			place := LocalPlace(path)
-			if met[place] {
-				continue
-			}
-			met[place] = true
-			for _, repo := range byFolder[FolderOf(place)] {
-				// One from another machine may be this one's under an old name, if its folder is here.
-				if repo.Origin.Place == place || isStillThere(path) {
-					f.Unreached = append(f.Unreached, Unreached{Path: path, Repo: repo})
-				}
+		under := reposFromUnder(dir, byFolder)
+		for _, u := range under {
+			if !reached[u.place()] && !listed[u.Repo.Name] {
+				listed[u.Repo.Name] = true
+				f.Unreached = append(f.Unreached, u)
 			}
 		}
+		// It is a folder of repositories even if they have all lost their .git.
 		for _, source := range f.Sources {
-			if source.Path == dir && !source.IsGit() && len(paths) > 0 {
+			if source.Path == dir && !source.IsGit() && len(under) > 0 {
 				source.IsRest = true
 			}
 		}
 	}
+	slices.SortFunc(f.Unreached, func(a, b Unreached) int { return strings.Compare(a.Repo.Name, b.Repo.Name) })
 	return nil
 }
 
-// pathsUnder returns, in order, the paths under dir from which the server has repositories.
-func pathsUnder(dir string, byFolder map[string][]api.Repo) (paths []string) {
-	resolved, prefix, needsSearch := resolve(dir), prefixOf(dir), false
+// reposFromUnder returns the repositories that came from under dir. One from
+// another machine counts if its folder is here, since this machine may have a new name.
+func reposFromUnder(dir string, byFolder map[string][]api.Repo) (under []Unreached) {
+	resolved, prefix := resolve(dir), prefixOf(dir)
+	longPaths := sync.OnceValue(func() map[string]string { return longPathsUnder(resolved) })
 	for folder, repos := range byFolder {
 		stem, isCut := stemOf(repos[0].Origin.Place)
 		isBelow := strings.HasPrefix(stem, prefix)
-		switch {
-		case isCut:
-			needsSearch = needsSearch || isBelow || strings.HasPrefix(prefix, stem)
-		case isBelow:
-			paths = append(paths, filepath.Join(dir, strings.TrimPrefix(folder, resolved)))
+		mayBeBelow := isCut && (isBelow || strings.HasPrefix(prefix, stem))
+		if mayBeBelow && longPaths()[folder] != "" {
+			folder, isBelow = longPaths()[folder], true
+		}
+		if !isBelow {
+			continue
+		}
+		path := filepath.Join(dir, strings.TrimPrefix(folder, resolved))
+		for _, repo := range repos {
+			if !IsElsewhere(repo.Origin.Place) || isStillThere(path) {
+				under = append(under, Unreached{Path: path, Repo: repo})
+			}
 		}
 	}
-	// A place keeps only the start of a long path, so such a one must be found on the disk.
-	if needsSearch {
-		_ = filepath.WalkDir(resolved, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() && path != resolved && byFolder[FolderOf(LocalPlace(path))] != nil {
-				paths = append(paths, filepath.Join(dir, strings.TrimPrefix(path, resolved)))
-			}
-			return nil
-		})
+	return under
+}
+
+// longPathsUnder finds the folders of whose paths a place keeps only the start, by what FolderOf gives for them.
+func longPathsUnder(dir string) map[string]string {
+	paths := map[string]string{}
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != dir && len(escapePath(path)) >= maxPath {
+			paths[FolderOf(LocalPlace(path))] = path
+		}
+		return nil // What can't be read is passed over.
+	})
+	return paths
+}
+
+// place is the one that a push of its path would have.
+func (u Unreached) place() string {
+	if IsElsewhere(u.Repo.Origin.Place) {
+		return LocalPlace(u.Path)
 	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
+	return u.Repo.Origin.Place // Path may have lost its end.
 }
 
 func (f *Found) isUnreached(path string) bool {
@@ -94,7 +109,7 @@ func (f *Found) isUnreached(path string) bool {
 
 // MakePrivate changes that one setting, and sends no files.
 func (u Unreached) MakePrivate(ctx context.Context, c *client.Client) error {
-	id := Identity{Name: u.Repo.Name, Origin: api.Origin{Place: LocalPlace(u.Path)}, Holds: HoldsAt(u.Path)}
+	id := Identity{Name: u.Repo.Name, Origin: api.Origin{Place: u.place()}, Holds: HoldsAt(u.Path)}
 	_, err := id.SetPublic(ctx, c, false)
 	return err
 }

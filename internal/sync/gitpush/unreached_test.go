@@ -84,3 +84,17 @@ func TestTheClonesOfAFolderThatHasBecomeAWorkTreeAreStillReached(t *testing.T) {
 		{Path: src.Join("ignored"), Repo: s.Repo("src/ignored")},
 	}, found.Unreached)
 }
+
+func TestALongPathThatHasGone(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	long := pushtest.Init(t, src.Join(strings.Repeat("文档", 10)))
+	_, err := tryPush(t, s, "o/r", long.Path, gitpush.Options{Public: new(true)})
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(long.Path))
+
+	found, err := gitpush.DiscoverFor(t.Context(), s.Client, []string{src.Path}, gitpush.Options{})
+	require.NoError(t, err)
+	require.Len(t, found.Unreached, 1)
+	require.NoError(t, found.Unreached[0].MakePrivate(t.Context(), s.Client))
+	require.False(t, s.Repo("o/r").Public)
+}

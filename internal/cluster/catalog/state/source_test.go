@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,25 @@ func TestAnOriginReplacesItsTextAndKeepsTheLinks(t *testing.T) {
 	h.write(&wire.Batch{}, setOrigin("o/r", api.Origin{Place: "elsewhere (id 1)"}))
 	require.Equal(t, api.Origin{Place: "elsewhere (id 1)"}, OriginOf(h.repo("o/r")))
 	require.Empty(t, h.repo("o/r").WebUrl)
+}
+
+func TestAGrantThatLandsFirstStopsAGuess(t *testing.T) {
+	for _, grant := range []*wire.Command{setPublic("o/r"), setReaders("o/r", "team:empty")} {
+		h := openAt(t, t.TempDir())
+		guess := func(id string) *wire.Command {
+			before := h.repo("o/r")
+			return &wire.Command{Id: []byte(id), Kind: &wire.Command_Accept{Accept: &wire.Accept{
+				Name: "o/r", Repo: before.GetId(), PushNumber: before.GetAcknowledged().GetNumber(), Commit: &wire.Commit{Id: id}, Guess: true,
+			}}}
+		}
+		h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}})
+		h.write(&wire.Batch{}, guess("first"))
+
+		grant.Id = []byte("grant")
+		batch := &wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Commands: []*wire.Command{grant, guess("second")}}
+		results, err := h.Apply(h.Position().Next(encoded(batch)), func(stamp time.Time) time.Time { return stamp })
+		require.NoError(t, err)
+		require.Equal(t, api.CodeHasReaders, results["second"].Refusal.GetCode())
+		require.Equal(t, "first", h.repo("o/r").Acknowledged.Id)
+	}
 }
