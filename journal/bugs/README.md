@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [A full disk panicked the catalog](full-disk-panics-the-catalog.md)
 - [A child of `spur up` couldn't restart while something held its port](taken-port-stops-a-child.md)
 - [A leader that was cut off from a store that takes seconds kept the lead](no-relief-on-a-store-that-takes-seconds.md)
 - [A glob that works in ripgrep matched nothing, in silence](globs-of-ripgrep-matched-nothing.md)
