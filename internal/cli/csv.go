@@ -31,6 +31,7 @@ type sheet struct {
 type spooledFile struct {
 	repo, path     string
 	offset, length int64
+	hasLines       bool
 }
 
 func newSheet() (*sheet, error) {
@@ -60,8 +61,18 @@ func (s *sheet) add(file *api.ExportFile) error {
 		}
 		s.size += int64(written)
 	}
-	s.files = append(s.files, spooledFile{file.Repo, file.Path, offset, s.size - offset})
+	s.files = append(s.files, spooledFile{file.Repo, file.Path, offset, s.size - offset, len(file.Lines) > 0})
 	return nil
+}
+
+// keepOnlyLines drops the files that matched by path alone, so that the rows count the matching lines, and returns their number.
+// If no file has a line, the query was for paths, and they all stay.
+func (s *sheet) keepOnlyLines() (dropped int) {
+	all := len(s.files)
+	if slices.ContainsFunc(s.files, func(file spooledFile) bool { return file.hasLines }) {
+		s.files = slices.DeleteFunc(s.files, func(file spooledFile) bool { return !file.hasLines })
+	}
+	return all - len(s.files)
 }
 
 func (s *sheet) writeTo(out io.Writer) error {

@@ -41,6 +41,9 @@ func (s *searchFlags) exportCSV(cmd *cobra.Command, c *client.Client, out *print
 	if err != nil {
 		return outcome{}, err
 	}
+	if dropped := rows.keepOnlyLines(); dropped > 0 {
+		cmd.PrintErrf("spur: files that matched by path alone, and have no row: %d. Without --csv they are listed.\n", dropped)
+	}
 	return exportOutcome(done), rows.writeTo(out)
 }
 

@@ -29,7 +29,7 @@ func totalsAndCSV(b *tab, _ *harness.Cluster) {
 
 	const formula = `{"repo": "o/r", "path": "=a", "commit": "1e5", "lines": [{"number": 2, "text": " @b"}]}\n` +
 		`{"repo": "o/a", "path": "x\\n=1", "commit": "c", "lines": [{"number": 1, "text": "f();=1+1;\\t\\"@x"}]}\n`
-	converted := b.eval(`import("/assets/csv.js").then((m) => m.toCSV(new Blob(['` + formula + `']), new AbortController().signal)).then((csv) => csv.text())`)
+	converted := b.eval(`import("/assets/csv.js").then((m) => m.toCSV(new Blob(['` + formula + `']), new AbortController().signal)).then((csv) => csv.sheet.text())`)
 	require.Contains(b.t, converted, "\no/a,x\\x0a=1,1,\"f();'=1+1;\t'\"\"@x\",c,\no/r,'=a,2,' @b,'1e5,\n")
 
 	b.do(chromedp.EmulateViewport(360, 740))

@@ -222,7 +222,16 @@ func (c *call) refuse(refusal *api.Error) {
 		c.lingering = c.control.EnableFullDuplex() == nil
 		c.w.Header().Set("Connection", "close")
 	}
-	_ = c.sendJSON(refusal.Status(), api.ErrorResponse{Error: refusal}) // If the client has gone, there is no one to tell.
+	_ = c.sendRefusal(refusal) // If the client has gone, there is no one to tell.
+}
+
+// sendRefusal sends plain words to a person who has opened the URL in a browser, as with the page's Raw link, and JSON to all others.
+func (c *call) sendRefusal(refusal *api.Error) error {
+	// Browsers send this header only when they load a page. Some HTTP libraries accept HTML by default, so Accept wouldn't tell.
+	if c.r.Header.Get("Upgrade-Insecure-Requests") != "" {
+		return c.send(refusal.Status(), "text/plain; charset=utf-8", []byte(refusal.Message+"\n\n"+refusal.Hint+"\n"))
+	}
+	return c.sendJSON(refusal.Status(), api.ErrorResponse{Error: refusal})
 }
 
 // linger sends a refusal off, then drops what is left of the body.

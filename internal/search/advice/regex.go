@@ -114,6 +114,9 @@ func brokenSlashes(r *review, i int) *finding {
 	if strings.HasPrefix(t.Value, "//") || strings.HasPrefix(t.Value, "/*") {
 		return nil // It is a comment.
 	}
+	if source, escapesItsEnd := strings.CutSuffix(t.Value[1:], `\/`); escapesItsEnd && end == t.End && source != "" && asRegex(source) != "" {
+		return found(likely, lacksOne+` Inside it, \/ is a slash, and doesn't end it.`, edit{t.ValueAt, t.End, asRegex(t.Value[1:])})
+	}
 	last := i
 	for ; ; last++ {
 		stop := r.Tokens[last].End

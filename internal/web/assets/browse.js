@@ -29,14 +29,14 @@ const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) 
  * The breadcrumbs and the commit. The bar stays in sight, and so does a notice in it.
  * @param {Place} place
  * @param {(HTMLElement | undefined)[]} controls
- * @param {HTMLElement | false} [warning]
+ * @param {(HTMLElement | false)[]} warnings
  */
-function heading(place, controls = [], warning) {
+function heading(place, controls = [], ...warnings) {
   const parts = place.bytes ? place.bytes.split("/") : [];
   const crumbs = [place.repo, ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
   const commit = !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit));
-  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, commit, warning);
+  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, commit, ...warnings);
 }
 
 /**
@@ -95,17 +95,17 @@ export async function fileView({ params, signal, position }) {
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));
   const warning = newerNotice(asked, place, from ? `. What was ${linkedLines} may have moved, so nothing is marked. ` : ", so the file may differ. ", asLinked && "See it as it was on ", asLinked);
-  const { element, chooser, followHash } = fileLines(lines, {
+  const { element, chooser, pastTheEnd, followHash } = fileLines(lines, {
     extension: name.replace(/^.*\./s, ""), rawURL, outdated: !!warning, firstLine: position?.line,
     onMark: (choice) => onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to)),
     // Lines that are chosen here are of this commit, and the address must say so for whoever gets it.
     onChoice: () => {
-      renameView(fileURL(place) + location.hash);
+      renameView(fileURL({ ...place, snapshot: header("Spur-Snapshot") }) + location.hash);
       if (warning) warning.remove();
       measureBars();
     },
   });
-  const content = h("div", { class: "browse" }, heading(place, [chooser, onHost], warning),
+  const content = h("div", { class: "browse" }, heading(place, [chooser, onHost], warning, pastTheEnd),
     h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
       header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
       h("a", { href: rawURL, target: "_blank" }, "Raw")), element));

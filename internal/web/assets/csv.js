@@ -37,16 +37,19 @@ function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
 }
 
 /**
+ * Files that matched by path alone get rows only if no file has a matching line. Otherwise they are counted in withoutRow.
  * @param {Blob} jsonLines
  * @param {AbortSignal} signal
  */
 export async function toCSV(jsonLines, signal) {
-  /** @type {{repo: string, path: string, rows: Uint8Array<ArrayBuffer>}[]} */
+  /** @type {{repo: string, path: string, hasLines: boolean, rows: Uint8Array<ArrayBuffer>}[]} */
   const files = [];
   const encoder = new TextEncoder();
-  await eachFile(jsonLines, signal, (file) => files.push({ repo: file.repo, path: file.path, rows: encoder.encode(rowsOf(file)) }));
+  await eachFile(jsonLines, signal, (file) => files.push({ repo: file.repo, path: file.path, hasLines: file.lines.length > 0, rows: encoder.encode(rowsOf(file)) }));
   files.sort((a, b) => compare(a.repo, b.repo) || compare(a.path, b.path));
-  return new Blob([headings, ...files.map(({ rows }) => rows)], { type: "text/csv" });
+  const withLines = files.filter(({ hasLines }) => hasLines);
+  const listed = withLines.length > 0 ? withLines : files;
+  return { sheet: new Blob([headings, ...listed.map(({ rows }) => rows)], { type: "text/csv" }), withoutRow: files.length - listed.length };
 }
 
 /** @type {(a: string, b: string) => number} */

@@ -84,3 +84,13 @@ export function hostLink(href) {
   if (!URL.canParse(href)) return undefined;
   return h("a", { class: "host", href, target: "_blank", rel: "noreferrer", title: "Open on the code host" }, `${new URL(href).hostname} ↗`);
 }
+
+/**
+ * @param {string[]} columns
+ * @param {Child[][]} rows
+ */
+export function tableOf(columns, rows) {
+  const head = h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column))));
+  const body = h("tbody", {}, ...rows.map((cells) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)))));
+  return h("table", {}, head, body);
+}

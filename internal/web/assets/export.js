@@ -2,7 +2,7 @@
 // so the page reads all of it before it saves any.
 import { apiURL, atOrAfter, open, Refusal, unavailable } from "./api.js";
 import { toCSV } from "./csv.js";
-import { button, count, fill, h, size } from "./dom.js";
+import { button, count, fill, h, size, tableOf } from "./dom.js";
 import { eachFile } from "./jsonl.js";
 import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
 import { checkSession } from "./session.js";
@@ -10,6 +10,8 @@ import { checkSession } from "./session.js";
 // Far more than a closing line takes.
 const tailBytes = 1 << 20;
 const newline = 0x0a;
+// A count of lines lists those with the most, and adds up the rest.
+const reposListed = 20;
 
 /** @typedef {"jsonl" | "csv" | "count"} Format what becomes of an export: a file of one of two kinds, or a count of its lines */
 
@@ -47,6 +49,9 @@ export function leaveExports() {
 
 const expiredNotice = () => notice("warning", "This is of the newest commits", "The results that were shown have expired, so it may differ from them.");
 
+const withoutRowNotice = (/** @type {number} */ files) =>
+  notice("info", `It has no row for ${count(files, "file")} that matched by path alone`, "Each row is a matching line. Export all has every file.");
+
 /**
  * @param {string} query
  * @param {string} snapshot that of the query's results, or "" if it has none
@@ -56,10 +61,16 @@ const expiredNotice = () => notice("warning", "This is of the newest commits", "
 export function exporter(query, snapshot, session) {
   const url = apiURL(`export?${new URLSearchParams({ q: query })}`);
   const report = h("div", { class: "export", tabindex: "-1" });
+  /** @type {HTMLElement[]} */
+  const controls = [];
+  // They share one report, so all are busy while one runs.
+  const setBusy = (/** @type {boolean} */ busy) => {
+    for (const control of controls) control.ariaDisabled = busy ? "true" : null;
+  };
 
   /** @param {Format} format */
   const run = async (format) => {
-    if ([...running].some((job) => job.report === report)) return;
+    if ([...running].some((job) => job.report === report)) return report.focus();
     const retry = () => run(format);
     const stop = new AbortController();
     const job = { format, query, report, stop };
@@ -68,23 +79,35 @@ export function exporter(query, snapshot, session) {
     const words = format === "count" ? countWords : exportWords;
     fill(report, notice("info", words.busy, words.wait, progress, button("Cancel", "link", () => stop.abort())));
     report.focus();
+    setBusy(true);
+    // An export with few matches may send nothing for minutes, so the time is shown too.
+    const began = Date.now();
+    let arrived = 0;
+    const showProgress = (bytes = arrived) => {
+      arrived = bytes;
+      fill(progress, `${bytes > 0 ? `${size(bytes)} so far` : "No match yet"}, after ${Math.round((Date.now() - began) / 1000)} s. `);
+    };
+    const clock = setInterval(showProgress, 1000);
     try {
       const { answer: { file, closing }, expired } = await atOrAfter(snapshot, (at) =>
-        download(`${url}&${new URLSearchParams({ snapshot: at })}`, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `)));
+        download(`${url}&${new URLSearchParams({ snapshot: at })}`, stop.signal, showProgress));
       const name = gapsOf(closing).length > 0 ? `spur-export-incomplete.${format}` : `spur-export.${format}`;
-      if (format !== "count") await save(format === "csv" ? await toCSV(file, stop.signal) : file, name, stop.signal);
+      const csv = format === "csv" ? await toCSV(file, stop.signal) : undefined;
+      if (format !== "count") await save(csv?.sheet ?? file, name, stop.signal);
       const outcome = format === "count" ? await linesNotice(file, closing, stop.signal) : savedNotice(closing, name, session);
-      fill(outcome, ...outcome.children, expired && expiredNotice(), ...coverageNotices(closing, "export", retry));
+      fill(outcome, ...outcome.children, expired && expiredNotice(), !!csv?.withoutRow && withoutRowNotice(csv.withoutRow), ...coverageNotices(closing, "export", retry));
       fill(report, outcome);
     } catch (error) {
       fill(report, stop.signal.aborted ? notice("info", words.cancelled, "Nothing was saved.") : refusalNotice(error, { retry, title: words.failed }));
     } finally {
+      clearInterval(clock);
+      setBusy(false);
       running.delete(job);
     }
   };
 
   /** @type {Exporter["link"]} */
-  const link = (label, style, format = "jsonl") => {
+  const newControl = (label, style, format = "jsonl") => {
     if (format === "count") return Object.assign(button(label, style, () => run(format)), { title: "Count every matching line" });
     if (format === "csv") return Object.assign(button(label, style, () => run(format)), { title: "Download every matching line, for a spreadsheet" });
     const element = h("a", { class: style, href: url, download: "spur-export.jsonl", title: "Download every match as JSON Lines" }, label);
@@ -93,6 +116,13 @@ export function exporter(query, snapshot, session) {
       run(format);
     });
     return element;
+  };
+
+  /** @type {Exporter["link"]} */
+  const link = (label, style, format) => {
+    const control = newControl(label, style, format);
+    controls.push(control);
+    return control;
   };
   return { link, report };
 }
@@ -182,8 +212,23 @@ function savedNotice(closing, name, session) {
  */
 async function linesNotice(jsonLines, closing, signal) {
   let lines = 0;
-  await eachFile(jsonLines, signal, (file) => (lines += file.lines.length));
+  /** @type {Map<string, number>} */
+  const byRepo = new Map();
+  await eachFile(jsonLines, signal, (file) => {
+    lines += file.lines.length;
+    byRepo.set(file.repo, (byRepo.get(file.repo) ?? 0) + file.lines.length);
+  });
   const total = `${count(lines, "matching line")} in ${count(closing.files, "file")}`;
   const whole = gapsOf(closing).length === 0;
-  return notice(whole ? "info" : "warning", whole ? total : `At least ${total}`, "Each copy of a file counts.");
+  const element = notice(whole ? "info" : "warning", whole ? total : `At least ${total}`, "Each copy of a file counts.");
+  if (byRepo.size > 1) element.append(linesTable(byRepo));
+  return element;
+}
+
+/** @param {Map<string, number>} byRepo */
+function linesTable(byRepo) {
+  const rows = [...byRepo].sort(([a, linesOfA], [b, linesOfB]) => linesOfB - linesOfA || a.localeCompare(b));
+  const others = rows.splice(reposListed);
+  if (others.length > 0) rows.push([count(others.length, "other"), others.reduce((sum, [, lines]) => sum + lines, 0)]);
+  return tableOf(["Repository", "Lines"], rows.map(([repo, lines]) => [repo, lines.toLocaleString("en")]));
 }

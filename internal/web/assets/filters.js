@@ -7,11 +7,11 @@ import { tallyText } from "./totals.js";
 
 const maxChoices = 6;
 
-/** @type {{title: string, name: string, example: string, values: (result: API.Result) => string[]}[]} */
+/** @type {{title: string, name: string, example: string, values: (result: API.Result, active: string[]) => string[]}[]} */
 const facets = [
   { title: "Language", name: "lang", example: "Another language", values: ({ language }) => [language] },
   { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => repo) },
-  { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }) => locations.map(({ path }) => path.slice(0, path.indexOf("/") + 1)) },
+  { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }, active) => locations.map(({ path }) => nextFolder(path, active)) },
 ];
 
 const exclusions = [["vendored", "Vendored files"], ["generated", "Generated files"], ["fork", "Forks"], ["archived", "Archived repositories"]];
@@ -44,9 +44,9 @@ export function filterPanel(query, active, narrowed, otherRepos) {
   const lists = facets.map(() => h("ul", {}));
   const caveat = h("p", { class: "caveat" });
   const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat,
-    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
+    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
       lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
-    h("section", {}, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
+    h("section", { "data-filter": "is", tabindex: "-1" }, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
   folded.open = matchMedia("(width >= 800px)").matches;
 
   /**
@@ -62,7 +62,7 @@ export function filterPanel(query, active, narrowed, otherRepos) {
       const counted = { lang: totals.lang, repo: totals.repo ?? totals.all }[name];
       const groups = counted?.groups.filter((group) => group.name);
       // An estimate lists no group where all are too small for its sample.
-      const tallies = groups?.length ? groups : tally(results.flatMap(values));
+      const tallies = groups?.length ? groups : tally(results.flatMap((result) => values(result, active)));
       // A result names only the language of its first place.
       const whole = !!groups?.length || (exact && (name !== "lang" || results.every(({ locations }) => locations.length === 1)));
       const choices = (name === "lang" ? withDialects(tallies) : tallies).slice(0, maxChoices);
@@ -73,18 +73,35 @@ export function filterPanel(query, active, narrowed, otherRepos) {
     });
   };
   // The chips stay in sight when the rest is folded away.
-  const element = h("aside", { class: "filters", "aria-label": "Filters" }, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
-  return { element, show };
+  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
+  // If the reader has just used the panel that this one replaces, the focus returns to the same part.
+  const used = document.activeElement?.closest(".filters, [data-filter]");
+  const samePart = [...folded.querySelectorAll("section")].find((part) => folded.open && part.dataset.filter === used?.getAttribute("data-filter"));
+  return { element, show, focus: used ? samePart ?? element : undefined };
 }
 
 /**
- * Finds the files of one folder at the root. A glob is easier to read, but can't be quoted, and ignores case.
+ * Finds the files of one folder, named from the root. A glob is easier to read, but can't be quoted, and ignores case.
  * @param {string} folder
  * @param {string[]} folders all that have matches
  */
 function folderFilter(folder, folders) {
   const hasTwin = folders.some((other) => other !== folder && other.toUpperCase().toLowerCase() === folder.toLowerCase());
-  return /^[\w.-]+\/$/.test(folder) && !hasTwin ? `path:/${folder}**` : `path:/(?s-i)\\A${escapeRegex(folder)}/`;
+  return /^[\w./-]+$/.test(folder) && !hasTwin ? folderGlob(folder) : folderRegex(folder);
+}
+
+const folderGlob = (/** @type {string} */ folder) => `path:/${folder}**`;
+const folderRegex = (/** @type {string} */ folder) => `path:/(?s-i)\\A${escapeRegex(folder)}/`;
+
+/**
+ * The folder of a path that lies just under the deepest one that is chosen, or "" if there is none.
+ * @param {string} path
+ * @param {string[]} active the query's filters
+ */
+function nextFolder(path, active) {
+  const folders = [...path.matchAll(/\//g)].map(({ index }) => path.slice(0, index + 1));
+  const deepest = folders.findLastIndex((folder) => active.includes(folderGlob(folder)) || active.includes(folderRegex(folder)));
+  return folders[deepest + 1] ?? "";
 }
 
 /** @typedef {API.Count["groups"]} Groups */

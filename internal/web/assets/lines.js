@@ -1,6 +1,7 @@
 // The lines of a file, and choosing some of them. The choice is the URL's fragment.
 import { codeBlock } from "./code.js";
 import { count, fill, h } from "./dom.js";
+import { notice } from "./notices.js";
 
 // A file may hold 100 MiB, which no browser lays out. These bound what is shown at once.
 const pageLines = 5000;
@@ -52,6 +53,8 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
   const element = h("div", {});
   const input = h("input", { id: "lines", placeholder: "10-20", pattern: typedRange, title: "A line, or a range such as 10-20", required: "", autocomplete: "off", enterkeyhint: "go" });
   const chooser = h("form", { class: "chooser" }, h("label", { for: "lines" }, "Lines"), input);
+  const lengthText = `This file has ${count(lines.length, "line")}.`;
+  const pastTheEnd = h("div", { class: "past-the-end" });
   const marked = () => (outdated ? nothing : chosen());
 
   /**
@@ -66,6 +69,7 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
 
   const highlight = () => {
     const { from, to } = marked();
+    fill(pastTheEnd, from > lines.length && notice("warning", `There is no line ${from.toLocaleString("en")}`, lengthText));
     onMark({ from, to });
     input.value = from === to ? `${from || ""}` : `${from}-${to}`;
     input.setCustomValidity("");
@@ -97,7 +101,7 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
     const [, first = "", last = first] = new RegExp(`^${typedRange}$`).exec(input.value) ?? [];
     const [from, to] = [first, last].map((number) => Math.max(Number(number.replaceAll(",", "")), 1)).sort((a, b) => a - b);
     if (from > lines.length) {
-      input.setCustomValidity(`This file has ${count(lines.length, "line")}.`);
+      input.setCustomValidity(lengthText);
       input.reportValidity();
       return;
     }
@@ -117,7 +121,7 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
     tapped = start ? 0 : line;
     highlight();
   });
-  return { element, chooser, followHash };
+  return { element, chooser, pastTheEnd, followHash };
 }
 
 /**

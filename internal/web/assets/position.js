@@ -10,6 +10,7 @@ import { byId } from "./dom.js";
  * @property {number} scroll from the anchor's top, or the page's
  * @property {number[]} [opened] the indexes of the results that show all their lines
  * @property {number[]} [unfolded] and of those that show their other places
+ * @property {number[]} [lengthened] and of those whose further places were loaded
  * @property {number} focus the index of the stop in focus, or -1
  */
 
@@ -48,7 +49,7 @@ export function currentPosition() {
   const matching = (/** @type {string} */ selector) => results.flatMap((result, i) => (result.matches(selector) ? [i] : []));
   return {
     results: all(".typed .result").length, anchor, line: row && Number(row.dataset.line), scroll: -top, focus: focusedStop(),
-    opened: matching(".opened"), unfolded: matching(":has(.also[open])"),
+    opened: matching(".opened"), unfolded: matching(":has(.also[open])"), lengthened: matching(":has(.lengthened)"),
   };
 }
 

@@ -150,7 +150,7 @@ function linesOf(result, origin, shown) {
 }
 
 /**
- * What each button for more lines does.
+ * What each button for more lines or places does.
  * @type {WeakMap<Element, () => Promise<void>>}
  */
 const openers = new WeakMap();
@@ -160,11 +160,12 @@ const openers = new WeakMap();
  * @param {Element} view
  * @param {import("./position.js").Position} position
  */
-export async function reopen(view, { opened = [], unfolded = [] }) {
+export async function reopen(view, { opened = [], unfolded = [], lengthened = [] }) {
   const cards = view.querySelectorAll(".result");
   for (const i of unfolded) cards[i]?.querySelector(".also")?.setAttribute("open", "");
-  for (const i of opened) {
-    const more = cards[i]?.querySelector(":scope > button.more");
+  const forLines = opened.map((i) => cards[i]?.querySelector(":scope > button.more"));
+  const forPlaces = lengthened.map((i) => cards[i]?.querySelector(".also > button.more"));
+  for (const more of [...forLines, ...forPlaces]) {
     if (more) await openers.get(more)?.().catch(() => {});
   }
 }
@@ -219,15 +220,20 @@ function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
       hostLinkOf(other, lines, origin)))));
   if (more && locations.length >= mostLocations) details.append(origin.exporting.link("Export all, for every place", "more"));
   else if (more) {
-    details.append(moreButton("Show more places", async (clicked) => {
+    /** @param {HTMLButtonElement} clicked */
+    const lengthen = async (clicked) => {
       const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
       const found = page.results.find((result) => result.blob === blob);
       // The card's own place is no longer the first if the reader has lost access to it.
       const sameCard = found && samePlace(found.locations[0], locations[0]);
       const longer = sameCard && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls });
-      if (longer) details.replaceWith(Object.assign(longer, { open: true }));
-      else clicked.replaceWith(changedNote());
-    }));
+      if (!longer) return clicked.replaceWith(changedNote());
+      longer.classList.add("lengthened");
+      details.replaceWith(Object.assign(longer, { open: details.open }));
+    };
+    const morePlaces = moreButton("Show more places", lengthen);
+    openers.set(morePlaces, () => lengthen(morePlaces));
+    details.append(morePlaces);
   }
   return details;
 }

@@ -56,7 +56,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   }
   // The results don't wait for the totals.
   const shown = async () => list.showTotals(await fetchTotals(needsCount(page) ? query : "", offersOthers ? { lang: facets.lang } : facets, page.snapshot, signal));
-  return { title: query, content, shown, snapshot: page.snapshot };
+  return { title: query, content, shown, focus: filters.focus, snapshot: page.snapshot };
 }
 
 function countOthers() {

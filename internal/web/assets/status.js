@@ -1,6 +1,6 @@
 // The admin's view of the cluster.
 import { call } from "./api.js";
-import { button, count, duration, h, milliseconds, size } from "./dom.js";
+import { button, count, duration, h, milliseconds, size, tableOf } from "./dom.js";
 import { retryView, searchURL, treeURL } from "./links.js";
 import { damageNotice, notice, staleNotice } from "./notices.js";
 
@@ -65,7 +65,5 @@ const tile = (label, value, detail) => h("div", { class: "card" }, h("dt", {}, l
  * @param {Child[][]} rows
  */
 function table(title, ifEmpty, columns, rows) {
-  const head = h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column))));
-  const body = h("tbody", {}, ...rows.map((cells) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)))));
-  return h("section", {}, h("h2", {}, title), h("div", { class: "card" }, rows.length > 0 ? h("table", {}, head, body) : h("p", {}, ifEmpty)));
+  return h("section", {}, h("h2", {}, title), h("div", { class: "card" }, rows.length > 0 ? tableOf(columns, rows) : h("p", {}, ifEmpty)));
 }
