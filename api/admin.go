@@ -70,6 +70,8 @@ type Status struct {
 	// ReindexBytes of content to go. Until that ends, results are in the old order and symbol: is unavailable.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
+	// Outage means that over half of the machines are down. Their replicas aren't rebuilt unless they are drained.
+	Outage bool `json:"outage"`
 	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
 	LastBackup  time.Time `json:"last_backup,omitzero"`
 	BackupStale bool      `json:"backup_stale"`
@@ -128,6 +130,8 @@ type ShardStatus struct {
 	Replicated int `json:"replicated"`
 	// Merging counts those with background work to do.
 	Merging int `json:"merging"`
+	// WithoutRoom counts those that lack a replica which no machine has the free space to build.
+	WithoutRoom int `json:"without_room"`
 }
 
 // Machine is a shard process, and the machine that it runs on.

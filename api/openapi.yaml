@@ -976,6 +976,7 @@ components:
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
         reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Until that ends, symbol: gets 503."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
+        outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
         lag: {$ref: "#/components/schemas/Lag"}
@@ -1001,7 +1002,12 @@ components:
     ShardStatus:
       type: object
       required: [total, serving, replicated, merging]
-      properties: {total: {type: integer}, serving: {type: integer}, replicated: {type: integer}, merging: {type: integer}}
+      properties:
+        total: {type: integer}
+        serving: {type: integer}
+        replicated: {type: integer}
+        merging: {type: integer}
+        without_room: {type: integer, description: Shards that lack a replica which no machine has the free space to build.}
     Machine:
       type: object
       description: A shard process.

@@ -53,6 +53,12 @@ func statusCommand() *cobra.Command {
 func printStatus(w io.Writer, s *api.Status) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
+	if s.Outage {
+		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
+	}
+	if s.Shards.WithoutRoom > 0 {
+		table.row("space", "no machine has room to rebuild "+english.Plural(s.Shards.WithoutRoom, "shard", "")+"; add machines or disk")
+	}
 	table.row("repositories", humanize.Comma(s.Repos))
 	content := fmt.Sprintf("%s in %s distinct files", humanize.Bytes(uint64(s.ContentBytes)), humanize.Comma(s.Blobs))
 	if s.Shards.Merging > 0 {

@@ -2555,7 +2555,7 @@ type Map struct {
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Nodes   []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// By shard. Empty until the first placement.
+	// In order of shard. Empty until the first placement.
 	Placements    []*Placement `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3419,8 +3419,10 @@ type NodeReport struct {
 	// Its shards that have no replica here, and no checkpoint that is whole.
 	Unrestorable []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
 	// The Cluster.History that its replicas follow. The leader of another hears only that the process is up.
-	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
-	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	// The free space on its disk, unless that couldn't be read.
+	FreeBytes     *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3488,6 +3490,13 @@ func (x *NodeReport) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeReport) GetFreeBytes() uint64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -3806,8 +3815,12 @@ type ClusterStatus struct {
 	ObjectHorizon   uint64                 `protobuf:"varint,6,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
 	Serving         uint32                 `protobuf:"varint,7,opt,name=serving,proto3" json:"serving,omitempty"`
 	// Shards with all their replicas serving.
-	Replicated    uint32        `protobuf:"varint,8,opt,name=replicated,proto3" json:"replicated,omitempty"`
-	Merging       uint32        `protobuf:"varint,9,opt,name=merging,proto3" json:"merging,omitempty"`
+	Replicated uint32 `protobuf:"varint,8,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Merging    uint32 `protobuf:"varint,9,opt,name=merging,proto3" json:"merging,omitempty"`
+	// Shards that lack a replica which no process can take.
+	WithoutRoom uint32 `protobuf:"varint,62,opt,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
+	// Over half of the machines are down, so nothing is rebuilt.
+	Outage        bool          `protobuf:"varint,63,opt,name=outage,proto3" json:"outage,omitempty"`
 	Repos         uint64        `protobuf:"varint,10,opt,name=repos,proto3" json:"repos,omitempty"`
 	Blobs         uint64        `protobuf:"varint,11,opt,name=blobs,proto3" json:"blobs,omitempty"`
 	ContentBytes  uint64        `protobuf:"varint,12,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
@@ -3922,6 +3935,20 @@ func (x *ClusterStatus) GetMerging() uint32 {
 		return x.Merging
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetWithoutRoom() uint32 {
+	if x != nil {
+		return x.WithoutRoom
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetRepos() uint64 {
@@ -4644,7 +4671,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xb5\x01\n" +
+	"standingIn\"\xe8\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -4652,7 +4679,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
 	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion\"\xbf\x03\n" +
+	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
+	"\n" +
+	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
+	"\v_free_bytes\"\xbf\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -4685,7 +4715,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9b\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd6\x06\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4697,7 +4727,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\b \x01(\rR\n" +
 	"replicated\x12\x18\n" +
-	"\amerging\x18\t \x01(\rR\amerging\x12\x14\n" +
+	"\amerging\x18\t \x01(\rR\amerging\x12!\n" +
+	"\fwithout_room\x18> \x01(\rR\vwithoutRoom\x12\x16\n" +
+	"\x06outage\x18? \x01(\bR\x06outage\x12\x14\n" +
 	"\x05repos\x18\n" +
 	" \x01(\x04R\x05repos\x12\x14\n" +
 	"\x05blobs\x18\v \x01(\x04R\x05blobs\x12#\n" +
@@ -5032,6 +5064,7 @@ func file_cluster_proto_init() {
 	file_search_proto_init()
 	file_sync_proto_init()
 	file_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

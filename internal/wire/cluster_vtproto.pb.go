@@ -3306,6 +3306,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreeBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FreeBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.History != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
@@ -3718,6 +3725,25 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Outage {
+		i--
+		if m.Outage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.WithoutRoom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithoutRoom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LastBackup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackup))
@@ -5458,6 +5484,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.History != 0 {
 		n += 10
 	}
+	if m.FreeBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FreeBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5667,6 +5696,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.LastBackup != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBackup))
+	}
+	if m.WithoutRoom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithoutRoom))
+	}
+	if m.Outage {
+		n += 3
 	}
 	if m.Mirrors != nil {
 		l = m.Mirrors.SizeVT()
@@ -13888,6 +13923,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreeBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15369,6 +15424,45 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutRoom", wireType)
+			}
+			m.WithoutRoom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithoutRoom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outage = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mirrors", wireType)

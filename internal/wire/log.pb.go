@@ -360,7 +360,9 @@ type Generation struct {
 	// Random. It becomes Cluster.generation.
 	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	// Answered writes may be lost, and a revocation among them. So all tokens so far end.
-	EndsTokens    bool `protobuf:"varint,4,opt,name=ends_tokens,json=endsTokens,proto3" json:"ends_tokens,omitempty"`
+	EndsTokens bool `protobuf:"varint,4,opt,name=ends_tokens,json=endsTokens,proto3" json:"ends_tokens,omitempty"`
+	// It comes from a backup, and may run on other machines. So shards are placed as in a new cluster.
+	PlacesAnew    bool `protobuf:"varint,5,opt,name=places_anew,json=placesAnew,proto3" json:"places_anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *Generation) GetId() uint64 {
 func (x *Generation) GetEndsTokens() bool {
 	if x != nil {
 		return x.EndsTokens
+	}
+	return false
+}
+
+func (x *Generation) GetPlacesAnew() bool {
+	if x != nil {
+		return x.PlacesAnew
 	}
 	return false
 }
@@ -3819,9 +3828,13 @@ func (x *Node) GetDraining() bool {
 }
 
 type Placement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The first uploads the shard's checkpoints.
+	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// If set: the one of them that a move will drop, once the others serve.
+	Leaving       string     `protobuf:"bytes,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	StandIns      []*StandIn `protobuf:"bytes,4,rep,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3870,6 +3883,82 @@ func (x *Placement) GetNodes() []string {
 	return nil
 }
 
+func (x *Placement) GetLeaving() string {
+	if x != nil {
+		return x.Leaving
+	}
+	return ""
+}
+
+func (x *Placement) GetStandIns() []*StandIn {
+	if x != nil {
+		return x.StandIns
+	}
+	return nil
+}
+
+// StandIn says that a replica was built in place of another process's, and goes back if that process can take it again.
+type StandIn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Home  string                 `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
+	// The processes that the cluster had then. Once as many are up again, the home has been replaced, and isn't expected back.
+	Processes     uint32 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandIn) Reset() {
+	*x = StandIn{}
+	mi := &file_log_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandIn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandIn) ProtoMessage() {}
+
+func (x *StandIn) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
+func (*StandIn) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *StandIn) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *StandIn) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *StandIn) GetProcesses() uint32 {
+	if x != nil {
+		return x.Processes
+	}
+	return 0
+}
+
 // Repo is the catalog's row for a repository.
 type Repo struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3904,7 +3993,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4005,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4018,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -4068,7 +4157,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4169,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4182,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -4144,7 +4233,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4245,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4258,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4208,7 +4297,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4309,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4322,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -4285,7 +4374,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4386,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4399,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -4392,7 +4481,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4493,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4506,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -4551,7 +4640,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4652,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4665,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -4867,7 +4956,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4968,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4981,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -5025,7 +5114,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5126,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5050,7 +5139,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -5077,7 +5166,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5178,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5191,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -5131,7 +5220,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5143,7 +5232,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5156,7 +5245,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -5191,7 +5280,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5292,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5305,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -5271,7 +5360,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5283,7 +5372,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5296,7 +5385,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Blob) GetId() []byte {
@@ -5361,7 +5450,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06copies\x18\x02 \x03(\tR\x06copies\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x16\n" +
-	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\"\x84\x01\n" +
+	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\"\xa5\x01\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
@@ -5370,7 +5459,9 @@ const file_log_proto_rawDesc = "" +
 	"superseded\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vends_tokens\x18\x04 \x01(\bR\n" +
-	"endsTokens\"6\n" +
+	"endsTokens\x12\x1f\n" +
+	"\vplaces_anew\x18\x05 \x01(\bR\n" +
+	"placesAnew\"6\n" +
 	"\n" +
 	"EpochRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -5667,10 +5758,16 @@ const file_log_proto_rawDesc = "" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\bR\x04down\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\"}\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xd7\x03\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
+	"\aleaving\x18\x03 \x01(\tR\aleaving\x12*\n" +
+	"\tstand_ins\x18\x04 \x03(\v2\r.spur.StandInR\bstandIns\"O\n" +
+	"\aStandIn\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1c\n" +
+	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"\xd7\x03\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5832,7 +5929,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -5877,21 +5974,22 @@ var file_log_proto_goTypes = []any{
 	(*Drain)(nil),            // 40: spur.Drain
 	(*Node)(nil),             // 41: spur.Node
 	(*Placement)(nil),        // 42: spur.Placement
-	(*Repo)(nil),             // 43: spur.Repo
-	(*Embargo)(nil),          // 44: spur.Embargo
-	(*ReaderList)(nil),       // 45: spur.ReaderList
-	(*Hold)(nil),             // 46: spur.Hold
-	(*Push)(nil),             // 47: spur.Push
-	(*PushRow)(nil),          // 48: spur.PushRow
-	(*Meta)(nil),             // 49: spur.Meta
-	(*Update)(nil),           // 50: spur.Update
-	(*AccessChange)(nil),     // 51: spur.AccessChange
-	(*ListOwner)(nil),        // 52: spur.ListOwner
-	(*Slice)(nil),            // 53: spur.Slice
-	(*Op)(nil),               // 54: spur.Op
-	(*Blob)(nil),             // 55: spur.Blob
-	(*ReportSync)(nil),       // 56: spur.ReportSync
-	(*RetireSync)(nil),       // 57: spur.RetireSync
+	(*StandIn)(nil),          // 43: spur.StandIn
+	(*Repo)(nil),             // 44: spur.Repo
+	(*Embargo)(nil),          // 45: spur.Embargo
+	(*ReaderList)(nil),       // 46: spur.ReaderList
+	(*Hold)(nil),             // 47: spur.Hold
+	(*Push)(nil),             // 48: spur.Push
+	(*PushRow)(nil),          // 49: spur.PushRow
+	(*Meta)(nil),             // 50: spur.Meta
+	(*Update)(nil),           // 51: spur.Update
+	(*AccessChange)(nil),     // 52: spur.AccessChange
+	(*ListOwner)(nil),        // 53: spur.ListOwner
+	(*Slice)(nil),            // 54: spur.Slice
+	(*Op)(nil),               // 55: spur.Op
+	(*Blob)(nil),             // 56: spur.Blob
+	(*ReportSync)(nil),       // 57: spur.ReportSync
+	(*RetireSync)(nil),       // 58: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -5919,8 +6017,8 @@ var file_log_proto_depIdxs = []int32{
 	38, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	34, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	33, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	56, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
-	57, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
+	57, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
+	58, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
 	8,  // 27: spur.Command.precondition:type_name -> spur.Precondition
 	11, // 28: spur.Result.refusal:type_name -> spur.Refusal
 	10, // 29: spur.Result.awaited:type_name -> spur.AwaitedPush
@@ -5937,25 +6035,26 @@ var file_log_proto_depIdxs = []int32{
 	29, // 40: spur.Checkpoints.list:type_name -> spur.Checkpoint
 	30, // 41: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
 	29, // 42: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	25, // 43: spur.Repo.acknowledged:type_name -> spur.Commit
-	25, // 44: spur.Repo.indexed:type_name -> spur.Commit
-	13, // 45: spur.Repo.origin:type_name -> spur.Origin
-	27, // 46: spur.Push.bundles:type_name -> spur.BundleRef
-	47, // 47: spur.PushRow.push:type_name -> spur.Push
-	25, // 48: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 49: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 50: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 51: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	52, // 52: spur.Update.lists:type_name -> spur.ListOwner
-	51, // 53: spur.Update.access:type_name -> spur.AccessChange
-	47, // 54: spur.Update.accepted:type_name -> spur.Push
-	54, // 55: spur.Slice.ops:type_name -> spur.Op
-	55, // 56: spur.Slice.blobs:type_name -> spur.Blob
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	43, // 43: spur.Placement.stand_ins:type_name -> spur.StandIn
+	25, // 44: spur.Repo.acknowledged:type_name -> spur.Commit
+	25, // 45: spur.Repo.indexed:type_name -> spur.Commit
+	13, // 46: spur.Repo.origin:type_name -> spur.Origin
+	27, // 47: spur.Push.bundles:type_name -> spur.BundleRef
+	48, // 48: spur.PushRow.push:type_name -> spur.Push
+	25, // 49: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 50: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 51: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 52: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	53, // 53: spur.Update.lists:type_name -> spur.ListOwner
+	52, // 54: spur.Update.access:type_name -> spur.AccessChange
+	48, // 55: spur.Update.accepted:type_name -> spur.Push
+	55, // 56: spur.Slice.ops:type_name -> spur.Op
+	56, // 57: spur.Slice.blobs:type_name -> spur.Blob
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5992,7 +6091,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

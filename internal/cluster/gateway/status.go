@@ -63,6 +63,7 @@ func (s *Server) status(c *call) error {
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
 		},
 	}
+	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
 		status.BackupStale = time.Since(status.LastBackup) > backupStaleAfter

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		n.awaitSettled(ctx)
 		changed := n.progress.Next()
 		report := n.emptyReport()
+		report.FreeBytes = diskFree(n.Dir)
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if r := h.provedReplica(); r != nil {
@@ -94,6 +96,15 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 
 func (n *Node) emptyReport() *wire.NodeReport {
 	return &wire.NodeReport{Node: n.Self, Version: release.Version()}
+}
+
+// diskFree returns the free space of a folder's disk, or nil if it can't be read.
+func diskFree(dir string) *uint64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(dir, &disk) != nil {
+		return nil
+	}
+	return new(disk.Bavail * uint64(disk.Bsize))
 }
 
 func (n *Node) tick() time.Duration { return topology.Tick(int(n.briefing.Load().GetProcesses())) }

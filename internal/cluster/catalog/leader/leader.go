@@ -53,6 +53,10 @@ type Leader struct {
 	unlogged                []uint64             // the snapshots that exports have pinned since the last entry
 	ready                   map[uint64]time.Time // by push: when one replica of each shard had staged it
 	lastPlan                time.Time
+	// lastOutage is when over half of the machines were last seen to be down.
+	lastOutage time.Time
+	// withoutRoom counts the shards for which the last plan found no process to build a replica on.
+	withoutRoom uint32
 }
 
 // mark records how far the log had come by some time, on this process's

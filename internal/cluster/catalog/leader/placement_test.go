@@ -117,7 +117,7 @@ func TestPlacementOnUnevenMachines(t *testing.T) {
 		"three replicas":                  {first: []int{4, 1, 2, 3, 2}, shards: 60, replicas: 3, copies: 3, loads: []int{15, 15}},
 		"fewer machines than replicas":    {first: []int{3}, shards: 12, replicas: 2, copies: 1, loads: []int{4, 4}},
 		"the second machine comes late":   {first: []int{3}, later: []int{2}, shards: 12, replicas: 2, copies: 2, loads: []int{4, 6}},
-		"a large machine joins":           {first: []int{1, 1, 1}, later: []int{3}, shards: 60, replicas: 2, copies: 2, loads: []int{19, 21}},
+		"a large machine joins":           {first: []int{1, 1, 1}, later: []int{3}, shards: 60, replicas: 2, copies: 2, loads: []int{20, 20}},
 		"many small machines join":        {first: []int{2, 2}, later: []int{1, 1, 1, 1}, shards: 64, replicas: 2, copies: 2, loads: []int{16, 16}},
 		"more processes than replicas":    {first: []int{5, 5}, shards: 3, replicas: 2, copies: 2, loads: []int{0, 1}},
 		"2,000 shards on 1,000 processes": {first: slices.Repeat([]int{4, 12, 9}, 40), shards: 2000, replicas: 2, copies: 2, loads: []int{4, 4}},

@@ -39,6 +39,12 @@ type node struct {
 	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
+	// freeBytes is the free space on its disk, or nil if that isn't known.
+	freeBytes *uint64
+	// usage is worked out anew for each round of placement.
+	usage
+	// busySince is when it last had fewer than maxRestores replicas to build as a round began.
+	busySince time.Time
 }
 
 func (r *roster) node(name string) *node {
@@ -77,7 +83,7 @@ func (r *roster) follow(layout *wire.Map) {
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard, n.version = report.Node, now, report.Version
-	n.excused = 0
+	n.excused, n.freeBytes = 0, report.FreeBytes
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
@@ -178,6 +184,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	status.Reindexing = meta.KindsFrom == 0 || meta.KindsFrom > meta.Visible
 	status.Mirrors = v.Mirrors(now)
+	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -64,12 +66,26 @@ func (t *txn) place() {
 	}
 }
 
+// forgetPlacement empties the map, but for drained processes, which must stay drained if they still run.
+func (t *txn) forgetPlacement() {
+	for k := range t.under(in(tablePlacement)) {
+		t.delete(in(tablePlacement).raw(k))
+	}
+	for _, node := range t.layout.Nodes {
+		if !node.Draining {
+			t.delete(nodeKey(node.Name))
+		}
+	}
+}
+
 func (t *txn) drain(c *wire.Drain) *api.Error {
 	found := false
 	for _, node := range t.layout.Nodes {
 		if node.Machine == c.Machine {
 			found = true
-			t.put(nodeKey(node.Name), &wire.Node{Name: node.Name, Machine: node.Machine, Address: node.Address, Down: node.Down, Draining: c.Draining})
+			changed := proto.CloneOf(node)
+			changed.Draining = c.Draining
+			t.put(nodeKey(node.Name), changed)
 		}
 	}
 	if !found {

@@ -182,6 +182,9 @@ func (t *txn) recordLineage() {
 	t.update.Skipped = t.meta.Epoch - 1 - generation.After
 	// Moving the object horizon frees the objects that only the lost history held.
 	t.meta.GenerationStart, t.meta.Visible, t.meta.ObjectHorizon = t.meta.Epoch, t.meta.Epoch, t.meta.Epoch
+	if generation.PlacesAnew {
+		t.forgetPlacement()
+	}
 	// The map names the history too.
 	t.changeLayout()
 }

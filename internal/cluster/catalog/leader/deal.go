@@ -1,0 +1,73 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+)
+
+// spread is how many machines hold the twins of one machine's replicas. When a machine is lost,
+// each of those takes a fifth more load. A larger number would lower that, but make it likelier
+// that two lost machines hold both replicas of a shard.
+const spread = 5
+
+// first deals the shards out in runs. A process then holds neighbouring shards and
+// shares them with one twin, so a query needs one request for all of them.
+func (p *planner) first() {
+	shards, order := p.meta.Cluster.Live(), slices.Clone(p.open)
+	for index := 1; index < p.want; index++ {
+		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
+	}
+	// If one machine has over 1/p.want of the processes, runs would leave some of them idle for good.
+	lopsided := p.largestMachine()*p.want > len(p.open)
+	for shard := range shards.All() {
+		var nodes []*node
+		for index := range p.want {
+			n := order[(index*shards.Len()+shards.Index(shard))*len(order)/(p.want*shards.Len())]
+			if lopsided || sharesMachine(n, nodes) {
+				n = p.roomiest(nodes)
+			}
+			if n != nil {
+				nodes = append(nodes, n)
+				n.load++
+			}
+		}
+		p.changes = append(p.changes, replicaSet{nodes: nodes}.encode(shard))
+	}
+}
+
+// largestMachine returns the most open processes on one machine.
+func (p *planner) largestMachine() (most int) {
+	processes := map[string]int{}
+	for _, n := range p.open {
+		processes[n.logged.Machine]++
+		most = max(most, processes[n.logged.Machine])
+	}
+	return most
+}
+
+// interleave reorders nodes that are sorted by machine. It takes the machines in blocks of spread,
+// and alternates among those of a block. One machine's twins are then on that many machines, which
+// share its load when it is lost.
+func interleave(nodes []*node) {
+	type seat struct{ block, ordinal int }
+	seats := map[*node]seat{}
+	for i, machine, ordinal := 0, 0, 0; i < len(nodes); i, ordinal = i+1, ordinal+1 {
+		if i > 0 && nodes[i].logged.Machine != nodes[i-1].logged.Machine {
+			machine, ordinal = machine+1, 0
+		}
+		seats[nodes[i]] = seat{machine / spread, ordinal}
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int {
+		return cmp.Or(seats[a].block-seats[b].block, seats[a].ordinal-seats[b].ordinal)
+	})
+}
+
+// roomiest returns the open node with the fewest replicas that shares no machine with others, or nil.
+func (p *planner) roomiest(others []*node) (best *node) {
+	for _, n := range p.open {
+		if (best == nil || n.load < best.load) && !sharesMachine(n, others) {
+			best = n
+		}
+	}
+	return best
+}

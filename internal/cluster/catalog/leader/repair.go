@@ -1,0 +1,136 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// repair takes each shard one step toward the right replicas. Those with none that is up go first.
+func (p *planner) repair() {
+	var others []uint32
+	for shard := range p.sets.Span().All() {
+		if p.isMissing(shard) {
+			p.repairShard(shard)
+		} else {
+			others = append(others, shard)
+		}
+	}
+	for _, shard := range others {
+		p.repairShard(shard)
+	}
+}
+
+func (p *planner) isMissing(shard uint32) bool {
+	return !slices.ContainsFunc(p.nodesOf(shard), func(n *node) bool { return !n.logged.Down })
+}
+
+func (p *planner) repairShard(shard uint32) {
+	set, keep := p.sets.At(shard), p.keepers(shard)
+	isShort := len(keep) < p.want
+	if isShort {
+		if n := p.replacement(shard); n != nil {
+			p.add(shard, n, &wire.StandIn{Home: set.unreplaced(keep), Processes: uint32(len(p.roster.layout.Nodes))})
+			return
+		}
+	}
+	switch {
+	case isShort || slices.ContainsFunc(keep, func(n *node) bool { return p.mayNeedAnother(n, shard) }):
+		if !slices.Equal(set.nodes, putLast(set.nodes, p.isOverdue)) {
+			p.list(shard, set.nodes) // Meanwhile another must upload.
+		}
+	case len(keep) < len(set.nodes):
+		p.list(shard, keep)
+	case set.leaving != nil:
+		set.leaving = nil // The move is off, since another replica went first.
+		p.list(shard, keep)
+	default:
+		set.settled = true
+	}
+}
+
+// keepers returns those of a shard's replicas that are to stay, in their order.
+func (p *planner) keepers(shard uint32) []*node {
+	set := p.sets.At(shard)
+	var keep []*node
+	for _, n := range set.nodes {
+		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
+		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !sharesMachine(n, keep) {
+			keep = append(keep, n)
+		}
+	}
+	for len(keep) > int(p.meta.Cluster.Replicas) {
+		i := set.surplus(keep)
+		keep = slices.Delete(keep, i, i+1)
+	}
+	return keep
+}
+
+// surplus returns the index of the one to go among too many replicas: the
+// one that is leaving, or else a stand-in whose home is back, or else the newest.
+func (r replicaSet) surplus(nodes []*node) int {
+	if i := slices.Index(nodes, r.leaving); i >= 0 {
+		return i
+	}
+	for i, n := range nodes {
+		if slices.ContainsFunc(nodes, func(home *node) bool { return home.name == r.standInOn(n).GetHome() }) {
+			return i
+		}
+	}
+	return len(nodes) - 1
+}
+
+// unreplaced returns the name of a replica that isn't to stay and has no stand-in yet, or "".
+func (r replicaSet) unreplaced(keep []*node) string {
+	for _, n := range r.nodes {
+		hasStandIn := slices.ContainsFunc(keep, func(other *node) bool { return r.standInOn(other).GetHome() == n.name })
+		if !hasStandIn && !slices.Contains(keep, n) {
+			return n.name
+		}
+	}
+	return ""
+}
+
+// mayNeedAnother reports whether a replica doesn't serve, or fails to stage a push, of which another may have the last good copy.
+func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
+	return p.standing(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
+}
+
+// replacement returns where to build a replica that a shard lacks, or nil if that can't begin now. Waiting
+// for a busy node is better than filling a fuller one and moving the replica again, unless answers lack the shard.
+func (p *planner) replacement(shard uint32) *node {
+	if p.isMissing(shard) {
+		if idle := p.bestHost(shard, func(n *node) bool { return !n.isBusy() && p.mayTake(n, shard) }); idle != nil {
+			return idle
+		}
+	}
+	best := p.bestHost(shard, func(n *node) bool { return p.mayTake(n, shard) })
+	if best == nil {
+		p.withoutRoom++
+		return nil
+	}
+	if best.isBusy() {
+		p.waiting = true
+		return nil
+	}
+	return best
+}
+
+// sendHome moves stand-ins back to the processes that have returned, up to their fair share.
+func (p *planner) sendHome() {
+	for shard, set := range p.sets.All() {
+		for _, standIn := range set.standIns {
+			from, home := p.roster.nodes[standIn.Node], p.roster.nodes[standIn.Home]
+			switch {
+			case home == nil || home.logged == nil || home.load > p.fairShare() || !p.mayTake(home, shard):
+			case set.settled && !home.isBusy():
+				p.move(shard, from, home)
+			default:
+				// Balancing must not fill the place that this replica is about to take.
+				home.load++
+				from.load--
+				set.settled = false
+			}
+		}
+	}
+}

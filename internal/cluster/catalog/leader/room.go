@@ -1,0 +1,77 @@
+package leader
+
+import "slices"
+
+const (
+	// maxRestores bounds the replicas that one process is asked to build at a time.
+	maxRestores = 4
+	// replicasPerSpare says how much of a disk stays free for merges and new pushes: room for one
+	// more replica for every so many that it has, rounded up. A merge needs at most one replica's size.
+	replicasPerSpare = 4
+)
+
+// usage is what one process has been given.
+type usage struct {
+	// held lists, in order, its shards as the round began.
+	held []uint32
+	// load counts its replicas that are to stay, and restoring all that don't serve yet.
+	load, restoring int
+	// isOpen says that it is up, and not drained.
+	isOpen bool
+	disk   *disk
+}
+
+// disk is what one machine has been given. Its processes are taken to share their free space.
+type disk struct {
+	// replicas counts all, and incoming those that may have yet to take their space.
+	replicas, incoming uint64
+}
+
+// count adds a shard's replicas to their nodes' usage.
+func (p *planner) count(shard uint32) {
+	for _, n := range p.nodesOf(shard) {
+		n.held = append(n.held, shard)
+		n.disk.replicas++
+		if n.replicas[shard] == nil && !n.logged.Down {
+			n.disk.incoming++
+		}
+		if p.standing(n, shard) < lagging {
+			n.restoring++
+		}
+	}
+	for _, n := range p.keepers(shard) {
+		n.load++
+	}
+}
+
+// isBusy reports whether a node is building all that it may.
+func (u *usage) isBusy() bool { return u.restoring >= maxRestores }
+
+// mayTake reports whether a node may be given a replica of a shard, once it isn't busy.
+func (p *planner) mayTake(n *node, shard uint32) bool {
+	// A lost process doesn't bar its machine's others.
+	isRival := func(other *node) bool { return other.disk == n.disk && !p.lost(other) }
+	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.takesMore(n)
+}
+
+// takesMore reports whether a node may be given any replica. One that finishes nothing isn't waited for without end.
+func (p *planner) takesMore(n *node) bool {
+	stalled := n.isBusy() && p.now.Sub(n.busySince) >= p.config.RebuildAfter
+	spares := (n.disk.replicas + replicasPerSpare) / replicasPerSpare
+	return n.isOpen && !stalled && p.hasRoom(n, n.disk.incoming+1+spares)
+}
+
+// hasRoom reports whether a node's disk has the space for so many more replicas, as far as is known.
+func (p *planner) hasRoom(n *node, replicas uint64) bool {
+	return n.freeBytes == nil || *n.freeBytes >= replicas*p.replicaBytes
+}
+
+func sharesMachine(n *node, others []*node) bool {
+	return slices.ContainsFunc(others, func(other *node) bool { return other.logged.Machine == n.logged.Machine })
+}
+
+// fairShare is the number of replicas on each open node when all are even, rounded down.
+func (p *planner) fairShare() int { return p.sets.Len() * p.want / len(p.open) }
+
+// isFuller reports whether a move from one node to another would leave the second below the first's load. So such moves come to an end.
+func isFuller(from, to *node) bool { return to.load+1 < from.load }
