@@ -63,6 +63,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [fan-out](fan-out.md) | How hedges and relays began |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
+| [placement-through-outages](placement-through-outages.md) | What is rebuilt when many machines are lost, where, and how the layout goes back |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |

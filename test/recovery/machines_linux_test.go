@@ -22,15 +22,16 @@ import (
 // site is hosts that each run `spur machine` with every role, on a shared folder.
 type site struct {
 	harness.Workshop
-	t        *testing.T
-	hosts    []string
-	store    string
-	machines map[string]*harness.Spawned
-	admin    *contract.Client
+	t                *testing.T
+	hosts            []string
+	store            string
+	machines         map[string]*harness.Spawned
+	admin            *contract.Client
+	shards, minNodes string
 }
 
 func newSite(t *testing.T, hosts int) *site {
-	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}}
+	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}, shards: "3", minNodes: "1"}
 	for range hosts {
 		host, _, _ := net.SplitHostPort(harness.FreeAddress(t))
 		s.hosts = append(s.hosts, host)
@@ -47,7 +48,7 @@ func (s *site) spawn(hosts ...string) {
 	for _, host := range hosts {
 		s.machines[host] = s.Spawn(host, "machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", s.store,
 			"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all,
-			"--shards", "3", "--replicas", "1", "--min-nodes", "1", "--restart-after", "200ms",
+			"--shards", s.shards, "--replicas", "1", "--min-nodes", s.minNodes, "--restart-after", "200ms",
 			"--gateway", "--http", host+":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token"))
 	}
 }
@@ -205,4 +206,30 @@ func TestABackupOfMachinesIsTriedOnASpareOne(t *testing.T) {
 	succeed(t, "backup", "--store", s.store, "--to", backup)
 	s.crash()
 	requireSees(t, restore(t, backup).Admin, "o/a@one")
+}
+
+func TestABackupOfOneMachineIsRestoredOntoThree(t *testing.T) {
+	t.Parallel()
+	one := harness.Up(t, "--shards", "3", "--nodes", "1")
+	push(t, one.Admin, "o/a", "one")
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeed(t, "backup", "--data", one.Dir, "--to", backup)
+	one.Crash()
+
+	s := newSite(t, 3)
+	succeed(t, "recover", "--data", filepath.Join(s.Dir, s.hosts[0]), "--store", s.store, "--from", backup, "--accept-loss")
+	s.shards, s.minNodes = "24", "3"
+	s.spawn(s.hosts...)
+	s.awaitLog(s.hosts[0], "catalog", "--shards 3 --replicas 1")
+	s.crash()
+
+	s.shards = "3"
+	s.start()
+	requireSees(t, s.admin, "o/a@one")
+	var holders []string
+	for _, machine := range harness.AwaitSettled(t, s.admin).Machines {
+		require.Equal(t, 1, machine.Shards)
+		holders = append(holders, strings.TrimSuffix(strings.TrimPrefix(machine.Name, "shard-"), "-0"))
+	}
+	require.ElementsMatch(t, s.hosts, holders)
 }

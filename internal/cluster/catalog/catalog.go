@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -53,7 +54,7 @@ type Config struct {
 	CreateStore func() error
 	// Existing says that an empty log awaits a recovery's seed, so that no new cluster may begin.
 	Existing bool
-	// Shards and Replicas shape a new cluster. An existing one keeps its own.
+	// Shards and Replicas shape a new cluster. An existing one must have them.
 	Shards, Replicas uint32
 	CheckpointEvery  time.Duration
 	// ScrubEvery is how long one pass over the objects that the catalog holds takes.
@@ -97,7 +98,7 @@ func (s *Server) Run(ctx context.Context) error {
 			}
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
-		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, errRolledBack), errors.Is(err, archive.ErrOtherStore):
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, errRolledBack), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):
 			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
@@ -190,6 +191,9 @@ func (s *Server) runReplica(running context.Context) error {
 		return err
 	}
 	defer st.Close()
+	if err := s.config.checkShape(st.Meta().Cluster); err != nil {
+		return err
+	}
 	if err := s.checkRollbackStands(running, st.Meta()); err != nil {
 		return err
 	}
@@ -247,7 +251,7 @@ func (r *replica) apply(entry log.Entry) error {
 	began := time.Now()
 	results, err := r.state.Apply(entry, r.barrier.date)
 	if err == nil {
-		err = checkNotRolledBack(r.state.Meta())
+		err = cmp.Or(checkNotRolledBack(r.state.Meta()), r.checkShape(r.state.Meta().Cluster))
 	}
 	if err != nil {
 		r.fail(err)

@@ -21,6 +21,7 @@ import (
 
 var (
 	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery, or followed an old copy of etcd")
+	errOtherShape   = errors.New("--shards and --replicas can't change")
 	errNoSeed       = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
 )
 
@@ -40,6 +41,15 @@ func (s *Server) open(ctx context.Context) (st *state.State, founding bool, err 
 		}
 	}
 	return st, founding, nil
+}
+
+// checkShape refuses flags that disagree with a cluster, which is nil until it has begun.
+func (c *Config) checkShape(cluster *wire.Cluster) error {
+	shards := cluster.Serving().Len()
+	if cluster == nil || shards == int(c.Shards) && cluster.Replicas == c.Replicas {
+		return nil
+	}
+	return fmt.Errorf("%w: give this cluster's, which are --shards %d --replicas %d", errOtherShape, shards, cluster.Replicas)
 }
 
 // prepareLog lets an empty log stay so only if the store is unused. It fills one from a recovery's seed.

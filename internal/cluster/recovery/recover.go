@@ -34,6 +34,8 @@ type Config struct {
 	Cluster string
 	// Work is a folder with room for two copies of the catalog.
 	Work string
+	// FromBackup says that the store was just filled from a backup, so the cluster may run on other machines than before.
+	FromBackup bool
 }
 
 // Recovery is a plan to recover a cluster. It changes nothing until Commit.
@@ -44,7 +46,8 @@ type Recovery struct {
 	// Loss says which answered writes may be missing, and what the store lacks. The operator must accept it before Commit.
 	Loss string
 
-	store objstore.Store
+	store      objstore.Store
+	fromBackup bool
 	// listing is the whole archive, as it was at listed.
 	listing archive.Listing
 	listed  time.Time
@@ -61,7 +64,7 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Recovery{store: config.Store, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
+	r := &Recovery{store: config.Store, fromBackup: config.FromBackup, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
 	disks, err := readDisks(config.Disks)
 	if err != nil {
 		return nil, err
@@ -197,7 +200,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	name := "recovery#" + rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: true}
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.fromBackup, EndsTokens: true}
 	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
 	if err != nil {
 		return err
