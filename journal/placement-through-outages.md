@@ -34,6 +34,10 @@ fixed this and spoilt replacements: after a thousand of them nearly every replic
 With the third the final map is exactly the first one. A return all at once builds 321 replicas, where 320 is the least. One at a time builds 481,
 because each early machine takes more than its share until the next arrives.
 
+Real processes then ended with 35 and 41 runs, where the simulation had 24. Its restores all took the same time, and no machine came back a moment
+before the others. With both added, it showed three more faults. A process gave its own replicas away while its stand-ins were busy. Lost
+processes were forgotten in mid-rebuild, so later stand-ins recorded too small a cluster. And a stand-in that was moving was counted twice against its home.
+
 We didn't build a planner that computes the ideal runs and converges on them. It needs no memory, but the ideal runs all shift when one
 machine joins. On paper that moves about a quarter of all replicas, where one machine's share would do.
 
@@ -46,7 +50,7 @@ Each report has the disk's free bytes. A process takes a replica if, after all t
 | A share of the disk, such as 15% | A laptop with a nearly full disk and shards of a few megabytes could rebuild nothing |
 | One replica's size | Enough for a merge. With 100 shards to a process it leaves 1% for pushes |
 
-The quarter is reasoned, and not tuned. In the first trial it stops the survivors near 80%. Shards with no replica get no exception, since a full disk stops the pushes of every shard on it.
+The quarter is reasoned, and not tuned. In the first trial the survivors stopped at 76 to 84%. Shards with no replica get no exception, since a full disk stops the pushes of every shard on it.
 Processes of one machine are taken to share a disk, so with a disk for each the reserve is larger than it need be.
 
 ## When most machines are down

@@ -96,7 +96,10 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 		return p.changes, nil
 	}
 	p.repair()
-	if !p.waiting && !outage {
+	if p.waiting {
+		return p.changes, nil
+	}
+	if !outage {
 		p.sendHome()
 		p.balance()
 	}
@@ -115,6 +118,10 @@ func (s *survey) newPlanner() *planner {
 		n := s.roster.nodes[logged.Name]
 		disks[logged.Machine] = cmp.Or(disks[logged.Machine], &disk{})
 		n.usage = usage{disk: disks[logged.Machine]}
+		n.isOpen = !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter
+		if n.isOpen {
+			p.open = append(p.open, n)
+		}
 		if !logged.Draining && !s.lost(n) {
 			machines[logged.Machine] = true
 		}
@@ -132,10 +139,6 @@ func (s *survey) newPlanner() *planner {
 		n := s.roster.nodes[logged.Name]
 		if !n.isBusy() || n.busySince.IsZero() {
 			n.busySince = s.now
-		}
-		n.isOpen = !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter
-		if n.isOpen {
-			p.open = append(p.open, n)
 		}
 	}
 	slices.SortStableFunc(p.open, func(a, b *node) int { return cmp.Compare(a.logged.Machine, b.logged.Machine) })

@@ -116,13 +116,13 @@ func (p *planner) replacement(shard uint32) *node {
 	return best
 }
 
-// sendHome moves stand-ins back to the processes that have returned, up to their fair share.
+// sendHome moves stand-ins back to the processes that have returned.
 func (p *planner) sendHome() {
 	for shard, set := range p.sets.All() {
 		for _, standIn := range set.standIns {
 			from, home := p.roster.nodes[standIn.Node], p.roster.nodes[standIn.Home]
 			switch {
-			case home == nil || home.logged == nil || home.load > p.fairShare() || !p.mayTake(home, shard):
+			case from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard):
 			case set.settled && !home.isBusy():
 				p.move(shard, from, home)
 			default:

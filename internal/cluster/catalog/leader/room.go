@@ -16,6 +16,8 @@ type usage struct {
 	held []uint32
 	// load counts its replicas that are to stay, and restoring all that don't serve yet.
 	load, restoring int
+	// guests counts the stand-ins in its load, as the round began, whose homes may return.
+	guests int
 	// isOpen says that it is up, and not drained.
 	isOpen bool
 	disk   *disk
@@ -41,6 +43,7 @@ func (p *planner) count(shard uint32) {
 	}
 	for _, n := range p.keepers(shard) {
 		n.load++
+		n.guests += p.mobility(n, shard)
 	}
 }
 
@@ -73,5 +76,5 @@ func sharesMachine(n *node, others []*node) bool {
 // fairShare is the number of replicas on each open node when all are even, rounded down.
 func (p *planner) fairShare() int { return p.sets.Len() * p.want / len(p.open) }
 
-// isFuller reports whether a move from one node to another would leave the second below the first's load. So such moves come to an end.
-func isFuller(from, to *node) bool { return to.load+1 < from.load }
+// isFuller reports whether a move between nodes of these loads would leave the second below the first's. So such moves come to an end.
+func isFuller(from, to int) bool { return to+1 < from }

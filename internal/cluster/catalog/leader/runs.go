@@ -61,7 +61,7 @@ func (p *planner) balance() {
 	slices.SortStableFunc(byLoad, func(a, b *node) int { return a.load - b.load })
 	fullest := p.fullestDonor()
 	for _, to := range byLoad {
-		for len(p.changes) < maxMoves && fullest != nil && isFuller(fullest, to) && !to.isBusy() && p.takesMore(to) {
+		for len(p.changes) < maxMoves && fullest != nil && isFuller(fullest.load, to.load) && !to.isBusy() && p.takesMore(to) {
 			if !p.fill(to) {
 				break
 			}
@@ -131,7 +131,11 @@ func (p *planner) donor(shard uint32, to *node) *node {
 		return nil
 	}
 	from := p.replicaToDrop(shard)
-	if !isFuller(from, to) || !p.mayTake(to, shard) {
+	if !isFuller(from.load, to.load) || !p.mayTake(to, shard) {
+		return nil
+	}
+	// A node that is fuller only by its guests keeps its own replicas.
+	if p.mobility(from, shard) == 0 && !isFuller(from.load-from.guests, to.load) {
 		return nil
 	}
 	return from

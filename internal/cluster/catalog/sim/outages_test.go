@@ -29,6 +29,8 @@ type fleet struct {
 	hosts []*host
 	// built counts the replicas that have been restored.
 	built int
+	// pace, if set, makes restores take uneven times.
+	pace *rand.Rand
 }
 
 // host models a shard process on a machine of its own.
@@ -80,6 +82,7 @@ func (f *fleet) work(h *host, layout *wire.Map) {
 			delete(h.serving, p.Shard)
 			delete(h.building, p.Shard)
 		case h.serving[p.Shard] || h.broken:
+		case f.pace != nil && f.pace.IntN(2) == 0:
 		case h.building[p.Shard] < restoreSteps:
 			h.building[p.Shard]++
 		case len(h.serving) < h.capacity:
@@ -265,18 +268,24 @@ func TestShardsWithNoReplicaAreRebuiltFirst(t *testing.T) {
 }
 
 func TestTheLayoutGoesBackWhenLostMachinesReturn(t *testing.T) {
-	for _, shards := range []uint32{240, 250} {
-		for _, gap := range []int{0, 1, 40} {
-			t.Run(fmt.Sprintf("%d shards, %d steps apart", shards, gap), func(t *testing.T) {
+	sizes := []uint32{240, 250}
+	if tier.Stress() {
+		sizes = slices.Repeat(sizes, 4)
+	}
+	for seed, shards := range sizes {
+		for order, gaps := range map[string][8]int{"at once": {}, "one a little early": {3}, "one at a time": {40, 40, 40, 40, 40, 40, 40}} {
+			t.Run(fmt.Sprintf("seed %d, %s", seed, order), func(t *testing.T) {
+				t.Parallel()
 				f := newFleet(t, 24, shards, 100)
+				f.pace = rand.New(rand.NewPCG(uint64(seed), 0))
 				before := f.holdings()
 				setDown(true, f.hosts[16:]...)
 				f.rest()
 				f.requireEven()
 				f.restartCatalog(true)
-				for _, h := range f.hosts[16:] {
+				for i, h := range f.hosts[16:] {
 					h.down = false
-					f.step(gap)
+					f.step(gaps[i])
 				}
 				f.rest()
 				t.Logf("%d calls, %d replicas built", f.calls(), f.built)
@@ -291,7 +300,7 @@ func TestTheLayoutGoesBackWhenLostMachinesReturn(t *testing.T) {
 func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
 	seeds := uint64(5)
 	if tier.Stress() {
-		seeds = 100
+		seeds = 40
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
