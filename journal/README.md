@@ -89,6 +89,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
+| [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
 | [sights](sights.md) | How a search's time is kept from telling of private code |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |

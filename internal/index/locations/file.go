@@ -17,7 +17,7 @@ const (
 // Open reads the run whose files have this base name. Its tables are checked once, and stay in memory.
 func Open(base disk.Path) (*Run, error) {
 	r, err := OpenTables(base)
-	if err != nil || len(r.chunks) == 0 {
+	if err != nil || len(r.lines) == 0 {
 		return r, err
 	}
 	if r.pathIndex, err = segment.Open(base.WithExt(pathsExt)); err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	magic = "SPURLOC\x04" // the last byte is the version
+	magic = "SPURLOC\x05" // the last byte is the version
 	// align suits every row, so that tables are read in place.
 	align       = 8
 	checksumLen = 4
@@ -94,7 +94,7 @@ func (r rows[T]) set(data []byte) bool {
 func (t *tables) sections() []section {
 	return []section{
 		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
-		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.chunks},
+		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.lines},
 		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names}, rows[linguist.Attributes]{&t.attributes},
 	}
 }
@@ -144,6 +144,8 @@ func parse(data []byte) (*Run, error) {
 		r.earlierVersion = 2
 	case bytes.HasPrefix(data, []byte(magicV3)):
 		r.earlierVersion = 3
+	case bytes.HasPrefix(data, []byte(magicV4)):
+		r.earlierVersion = 4
 	case !bytes.HasPrefix(data, []byte(magic)):
 		return nil, damaged("not a location file of a version that this release reads")
 	}

@@ -37,14 +37,20 @@ func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, olde
 			}
 			m.skipTo(m[0].at.n + 1)
 		}
-		// What an event Withdraws may lie in an older run still, and the event itself doesn't say so.
-		for _, r := range runs {
-			if !oldest && b.summary.expiring == 0 && r.summary.expiring > 0 {
-				b.summary.expire(r.stamped(r.summary.lastExpiry))
-			}
+		if !oldest {
+			b.inheritWithdrawals(runs...)
 		}
 		return nil
 	})
+}
+
+// inheritWithdrawals keeps a sweep due. What an event of some runs Withdraws may lie in an older run still, and the event itself doesn't say so.
+func (b *builder) inheritWithdrawals(runs ...*Run) {
+	for _, r := range runs {
+		if b.summary.expiring == 0 && r.summary.expiring > 0 {
+			b.summary.expire(r.stamped(r.summary.lastExpiry))
+		}
+	}
 }
 
 // merger yields the events of several spans in a run's order. Its first cursor is the next.

@@ -8,12 +8,11 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-// Versions 2 and 3 have today's layout. The first took some files for vendored by their names
-// alone, and both showed the statistical classifier the markup within strings and comments.
-const magicV1, magicV2, magicV3 = "SPURLOC\x01", "SPURLOC\x02", "SPURLOC\x03"
+// Versions 2 to 4 have today's layout, but index their paths in chunks of 16. Version 2 took some files for vendored by
+// their names alone. It and version 3 showed the statistical classifier the markup within strings and comments.
+const magicV1, magicV2, magicV3, magicV4 = "SPURLOC\x01", "SPURLOC\x02", "SPURLOC\x03", "SPURLOC\x04"
 
-// Outdated reports whether the run's classes come from an earlier release's rules.
-// Such a run is only fit for Reclassify.
+// Outdated reports whether an earlier release wrote the run. Such a run is only fit for Reclassify.
 func (r *Run) Outdated() bool { return r.earlierVersion != 0 }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
@@ -28,12 +27,16 @@ func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Eve
 			}
 			b.add(&e)
 		}
+		b.inheritWithdrawals(r)
 		return nil
 	})
 }
 
 // MayClassifyOtherwise reports whether the rules for an event's path have changed since the run was written.
 func (r *Run) MayClassifyOtherwise(e *Event) bool {
+	if r.earlierVersion >= 4 {
+		return false
+	}
 	return r.earlierVersion == 1 || r.earlierVersion == 2 && linguist.VendoredByText(e.Path) || linguist.MayBeByTokens(e.Path, e.Class.Language)
 }
 

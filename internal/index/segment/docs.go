@@ -51,6 +51,9 @@ func (s *Segment) Blocks(doc uint32) (first, end uint32) {
 }
 
 func (s *Segment) firstBlock(doc uint32) uint32 {
+	if s.ofLines {
+		return doc
+	}
 	if doc == s.docs {
 		return s.blocks
 	}

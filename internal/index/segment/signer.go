@@ -46,25 +46,23 @@ func (s *signer) copy(block uint32, from *columnReader, oldBlock uint32) {
 	}
 }
 
-// appendRows shrinks the signatures until they are no larger than the text. Each step ORs one half
-// of a signature into the other.
-func (s *signer) appendRows(dst []byte, textBytes uint64, pacer *sched.Pacer) []byte {
-	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
-	width, count := len(s.columns), grams.Rows
-	for count > band && uint64(count*width) > textBytes {
-		count /= 2
-	}
+// rowBand rows are transposed at a time, so that both sides stay in the processor's cache.
+const rowBand = 64
+
+// appendRows shrinks the signatures to so many rows, a power of two. Each halving ORs one half of a signature into the other.
+func (s *signer) appendRows(dst []byte, count int, pacer *sched.Pacer) []byte {
+	width := len(s.columns)
 	start, size := len(dst), width*count
 	dst = slices.Grow(dst, size)[:start+size]
 	rows := dst[start:]
 	clear(rows)
-	for first := 0; first < grams.Rows; first += band {
+	for first := 0; first < grams.Rows; first += rowBand {
 		for column, signatures := range s.columns {
-			for i, bits := range signatures[first : first+band] {
+			for i, bits := range signatures[first : first+rowBand] {
 				rows[(first&(count-1)+i)*width+column] |= bits
 			}
 		}
-		pacer.Did(time.Duration(band*width) * time.Nanosecond)
+		pacer.Did(time.Duration(rowBand*width) * time.Nanosecond)
 	}
 	return dst
 }

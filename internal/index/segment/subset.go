@@ -92,19 +92,13 @@ func (s *Subset) AddRange(first, end uint32) {
 	}
 }
 
-// AddExcept adds those of some increasing numbers that another Subset lacks.
-func (s *Subset) AddExcept(numbers []uint32, except *Subset) {
-	for i := 0; i < len(numbers); {
-		index := numbers[i] / 64
-		var word uint64
-		for ; i < len(numbers) && numbers[i]/64 == index; i++ {
-			word |= 1 << (numbers[i] % 64)
-		}
-		word &^= except.word(index)
-		if word != 0 {
-			s.addWord(index, word)
-		}
+// AddAll is quickest if the numbers are in order and near each other.
+func (s *Subset) AddAll(numbers []uint32) {
+	word := pendingWord{set: s}
+	for _, n := range numbers {
+		word.add(n/64, 1<<(n%64))
 	}
+	word.flush()
 }
 
 // pendingWord gathers the numbers that are to be added to one word of a Subset.
@@ -167,14 +161,6 @@ func (s *Subset) Seek(n uint32) uint32 {
 		laterWords = ^uint64(0)
 	}
 	return End
-}
-
-// countFrom counts its numbers from one on.
-func (s *Subset) countFrom(n uint32) (count int) {
-	for n = s.Seek(n); n != End; n = s.Seek(n&^63 + 64) {
-		count += bits.OnesCount64(s.word(n/64) >> (n % 64))
-	}
-	return count
 }
 
 // appendRange appends its numbers in [from, to).

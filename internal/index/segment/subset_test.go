@@ -31,14 +31,11 @@ func TestForksOfASubsetAgreeWithMapsAndLeaveEachOtherAlone(t *testing.T) {
 			}
 		default:
 			var some []uint32
-			except := random.IntN(len(sets))
 			for n := first; n < end; n += 1 + random.Uint32N(100) {
 				some = append(some, n)
-				if !models[except][n] {
-					model[n] = true
-				}
+				model[n] = true
 			}
-			set.AddExcept(some, &sets[except])
+			set.AddAll(some)
 		}
 		sets, models = append(sets, set), append(models, model)
 	}

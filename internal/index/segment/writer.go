@@ -261,7 +261,7 @@ func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 	w.docTable, w.blockTable = nil, nil
 	if w.indexer == nil {
 		start := w.out.size()
-		w.out.buffer = w.signer.appendRows(w.out.buffer, w.textBytes, w.pacer)
+		w.out.buffer = w.signer.appendRows(w.out.buffer, w.rowCount(), w.pacer)
 		w.listBytes = w.out.size() - start
 	} else if err := w.writeLists(sources); err != nil {
 		return nil, err
@@ -278,6 +278,19 @@ func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 		s.blockSlots[block].Store(slots)
 	}
 	return s, nil
+}
+
+// rowCount shrinks a small segment's signatures until they are no larger than its text. Those of lines have one
+// size, so that which lines a query finds doesn't depend on the others.
+func (w *Writer) rowCount() int {
+	if w.ofLines {
+		return lineRows
+	}
+	count := grams.Rows
+	for count > rowBand && uint64(count*len(w.signer.columns)) > w.textBytes {
+		count /= 2
+	}
+	return count
 }
 
 // write copies bytes to the output.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,9 +9,6 @@ import (
 func TestStoredLongPathsOfVersion4Open(t *testing.T) {
 	const stored = "testdata/v4-long"
 	w := withLongPaths(t)
-	if *writeFixture {
-		require.NoError(t, os.CopyFS(stored, os.DirFS(w.checkpoint(w.shards[0]))))
-	}
 	fileOf(t, stored, "*.long")
 	w.openStored(stored)
 	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))

@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v4, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v5, which must not exist")
 
 func listDir(t testing.TB, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
@@ -74,16 +74,21 @@ func TestStoredVersion3Opens(t *testing.T) {
 	w.checkThroughUpgrade(fixtureQueries...)
 }
 
-func TestStoredVersion4Opens(t *testing.T) {
-	w := fixtureWorld(t)
+func TestStoredVersions4And5Open(t *testing.T) {
 	if *writeFixture {
-		require.NoError(t, os.CopyFS("testdata/v4", os.DirFS(w.checkpoint(w.shards[0]))))
+		w := fixtureWorld(t)
+		require.NoError(t, os.CopyFS("testdata/v5", os.DirFS(w.checkpoint(w.shards[0]))))
 	}
-	w.openFixture("testdata/v4")
-	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
-	for _, source := range fixtureQueries {
-		w.check(all(w.now(source)), admin)
-		w.check(all(view(source, 2, w.epoch())), admin)
+	for _, stored := range []string{"testdata/v4", "testdata/v5"} {
+		w := fixtureWorld(t)
+		w.openFixture(stored)
+		require.Zero(t, w.shards[0].Stats().OutdatedBytes)
+		for _, source := range fixtureQueries {
+			for _, caller := range []scan.Run{admin, member(1), {}} {
+				w.check(all(w.now(source)), caller)
+				w.check(all(view(source, 2, w.epoch())), caller)
+			}
+		}
 	}
 }
 

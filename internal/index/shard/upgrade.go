@@ -11,7 +11,8 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 )
 
-// upgrade classifies anew, from the stored text, each run that an earlier release wrote. It is
+// upgrade writes anew each run that an earlier release wrote, with classes from the stored text where their rules have changed.
+// It is
 // part of opening a folder, so no replica ever answers by the old rules. It saves after each run,
 // and after a crash goes on with the next.
 func (s *Shard) upgrade() error {
@@ -37,7 +38,7 @@ func (s *Shard) upgrade() error {
 func (s *Shard) reclassify(ctx context.Context, old run) error {
 	file := new(classifier)
 	defer func() { file.free() }()
-	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made})
+	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
 		// Earlier releases took an oversized file for an empty one, if it had been moved by its id.
 		if !old.MayClassifyOtherwise(e) && !s.current.hasStandIn(e.Blob) {

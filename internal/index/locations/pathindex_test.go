@@ -1,0 +1,50 @@
+package locations
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// Several repositories share each path, so a line of the index has live, dead and unreadable positions together.
+// Their ids use all 32 bits.
+func TestPathsAreFoundAtJustThePositionsInSight(t *testing.T) {
+	const firstRepo = 1<<31 - 2
+	words := []access.Word{access.Public(1, 0), access.Public(1, 0), access.Private(1), access.Private(2), access.Public(1, 0).With(true, false)}
+	for _, paths := range []int{10, 200, 2000} {
+		random := rand.New(rand.NewPCG(1, uint64(paths)))
+		var born, died []Event
+		for n := range paths {
+			for i, word := range words {
+				born = append(born, event(fmt.Sprintf("dir%d/f%d.go", n%7, n), firstRepo+uint32(i), word, 1))
+				if random.IntN(2) == 0 {
+					died = append(died, event(fmt.Sprintf("dir%d/f%d.go", n%7, n), firstRepo+uint32(i), 0, 2))
+				}
+			}
+		}
+		r, newer, pacer := mustBuild(t, born...), mustBuild(t, died...), sched.NewPacer(t.Context())
+		lives := r.NewLives(0, pacer).Under(r, newer, 0, pacer)
+		query := segment.Compile(&planner.Plan{Op: planner.Literal, Literal: "dir3/"}, false).Rough()
+		for _, epoch := range []uint64{1, 2} {
+			var scratch segment.Scratch
+			sight := lives.SightAt(r, epoch, List{1}, &scratch, func(int) bool { return true })
+			found := r.WithPath(&sight, query, &scratch)
+			for position := range r.Positions() {
+				at := r.At(position)
+				isSeen := at.Word().List() != 2 && at.LiveUnder(Stack{newer}, epoch)
+				require.Equal(t, isSeen, sight.Has(position))
+				if isFound := found.Seek(position) == position; !isSeen || bytes.HasPrefix(at.Path(), []byte("dir3/")) {
+					require.Equal(t, isSeen, isFound, "%s of %d at epoch %d", at.Path(), at.Repo(), epoch)
+				}
+			}
+		}
+	}
+}
