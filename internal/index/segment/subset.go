@@ -141,6 +141,13 @@ func (s *Subset) Remove(n uint32) {
 	s.size--
 }
 
+// removeRange removes [first, end).
+func (s *Subset) removeRange(first, end uint32) {
+	for n := first; n < end; n++ {
+		s.Remove(n)
+	}
+}
+
 // Estimate implements Iterator. It is exact.
 func (s *Subset) Estimate() int { return s.size }
 

@@ -1,0 +1,134 @@
+package segment
+
+import "slices"
+
+const (
+	// A DocSet with one block in bitmapShare of its segment's is a bitmap. So a segment's languages and extensions
+	// need a few dozen, of 0.5 MB in a full one, and no change to a smaller set copies more than about 60 KB.
+	bitmapShare = 128
+	// leastBitmap spares the segments of a push a page of bits for each set.
+	leastBitmap = 256
+)
+
+// DocSet is some of one segment's docs, in a form that a search can intersect with posting lists. It is immutable.
+// Docs with no text are left out. Its form follows from its size alone, and so tells nothing of what it once held.
+type DocSet struct {
+	// A large set has only bitmap, of its blocks. A small one has only ranges, one for each doc.
+	bitmap *Subset
+	ranges blockRanges
+	blocks int
+}
+
+// IsEmpty reports whether the set has no doc.
+func (set DocSet) IsEmpty() bool { return set.blocks == 0 }
+
+// Holds reports whether a set has a doc, or would leave it out.
+func (s *Segment) Holds(set DocSet, doc uint32) bool {
+	e := s.Extent(doc)
+	return e.first == e.end || len(set.keep([]uint32{e.first})) > 0
+}
+
+// SetOf returns the set of some docs, which may repeat. It reorders them.
+func (s *Segment) SetOf(docs []uint32) DocSet { return s.Changed(DocSet{}, docs, nil) }
+
+// Changed returns a set that has gained some docs which are new to it, and lost others. They may repeat, and it reorders them.
+func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
+	if set.bitmap == nil {
+		return s.setOfRanges(set.ranges.changed(s.rangesOf(gained), s.rangesOf(lost)))
+	}
+	bitmap := set.bitmap.Fork(nil)
+	for _, own := range s.rangesOf(gained) {
+		bitmap.AddRange(own.first, own.end)
+	}
+	for _, own := range s.rangesOf(lost) {
+		bitmap.removeRange(own.first, own.end)
+	}
+	if s.isBitmap(bitmap.size) {
+		return DocSet{bitmap: &bitmap, blocks: bitmap.size}
+	}
+	var docs []uint32
+	for block := bitmap.Seek(0); block != End; block = bitmap.Seek(block + 1) {
+		docs = append(docs, s.blockEntry(block).doc())
+	}
+	return s.SetOf(docs)
+}
+
+func (s *Segment) isBitmap(blocks int) bool {
+	return blocks >= max(leastBitmap, int(s.blocks/bitmapShare))
+}
+
+func (s *Segment) rangesOf(docs []uint32) blockRanges {
+	slices.Sort(docs)
+	ranges := make(blockRanges, 0, len(docs))
+	for i, doc := range docs {
+		if e := s.Extent(doc); e.first < e.end && (i == 0 || doc != docs[i-1]) {
+			ranges = append(ranges, blockRange{e.first, e.end})
+		}
+	}
+	return ranges
+}
+
+func (s *Segment) setOfRanges(ranges blockRanges) DocSet {
+	blocks := 0
+	for _, own := range ranges {
+		blocks += int(own.end - own.first)
+	}
+	if !s.isBitmap(blocks) {
+		return DocSet{ranges: ranges, blocks: blocks}
+	}
+	bitmap := NewSubset(s.blocks)
+	for _, own := range ranges {
+		bitmap.AddRange(own.first, own.end)
+	}
+	return DocSet{bitmap: &bitmap, blocks: blocks}
+}
+
+func (set DocSet) keep(blocks []uint32) []uint32 {
+	if set.bitmap != nil {
+		return set.bitmap.keep(blocks)
+	}
+	return set.ranges.keep(blocks)
+}
+
+// Within says which docs a search may keep to: those that are, for each element, in one of its sets.
+// Their sizes choose the plan, so the sets must be made from what is in the search's sight.
+type Within [][]DocSet
+
+// gatherWithin is gather for those sets.
+func (s *Segment) gatherWithin(within Within) bool {
+	for _, sets := range within {
+		some := s.gatherUnion(len(sets), func(i int) blockSet {
+			if sets[i].IsEmpty() {
+				return nil
+			}
+			set := s.scratch.docBlocks.New()
+			set.DocSet, set.sight = sets[i], s.sight
+			return set
+		})
+		if !some {
+			return false
+		}
+	}
+	return true
+}
+
+// docBlocks is a DocSet's blocks that are in a sight.
+type docBlocks struct {
+	DocSet
+	sight *Sight
+}
+
+func (d *docBlocks) most() int { return d.blocks }
+
+func (d *docBlocks) appendRange(dst []uint32, from, to uint32) []uint32 {
+	start := len(dst)
+	if d.bitmap != nil {
+		dst = d.bitmap.appendRange(dst, from, to)
+	} else {
+		dst = d.ranges.appendRange(dst, from, to)
+	}
+	if d.sight == nil {
+		return dst
+	}
+	return dst[:start+len(d.sight.blocks.keep(dst[start:]))]
+}
