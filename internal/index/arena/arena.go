@@ -37,9 +37,12 @@ func (a *Arena[T]) Clone(values []T) []T {
 }
 
 // Reset takes back all values, so nothing may use them afterwards. The arena grows if it was too small.
-func (a *Arena[T]) Reset() {
+func (a *Arena[T]) Reset() { a.ResetKeeping(maxBytes) }
+
+// ResetKeeping is Reset for an arena that may grow to so many bytes.
+func (a *Arena[T]) ResetKeeping(bytes int) {
 	var value T
-	most := maxBytes / int(unsafe.Sizeof(value))
+	most := bytes / int(unsafe.Sizeof(value))
 	if min(a.asked, most) > cap(a.given) {
 		a.given = make([]T, 0, min(2*a.asked, most))
 	}

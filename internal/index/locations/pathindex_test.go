@@ -48,3 +48,25 @@ func TestPathsAreFoundAtJustThePositionsInSight(t *testing.T) {
 		}
 	}
 }
+
+func TestALongListsSizeCountsOnlyWhatIsInSight(t *testing.T) {
+	sizeBeside := func(live, hidden int) int {
+		var born, died []Event
+		for n := range live {
+			born = append(born, event(fmt.Sprint(n, ".go"), 1, access.Public(1, 0), 1))
+		}
+		for n := range hidden {
+			path := fmt.Sprint("z", n, ".go")
+			born = append(born, event(path, 2, access.Private(1), 1), event(path, 1, access.Public(1, 0), 1))
+			died = append(died, event(path, 1, 0, 2))
+		}
+		r, pacer := mustBuild(t, born...), sched.NewPacer(t.Context())
+		sight := r.NewLives(0, pacer).Under(r, mustBuild(t, died...), 0, pacer).SightAt(r, 2, nil, nil, func(int) bool { return true })
+		label, _ := ExtensionLabel([]byte(".go"))
+		return new(r.Narrow(&sight, r.WithExtension(label))).Estimate()
+	}
+	for _, live := range []int{0, 10, longList, 3 * longList} {
+		require.Equal(t, live, sizeBeside(live, 1))
+		require.Equal(t, live, sizeBeside(live, 2*longList))
+	}
+}
