@@ -47,6 +47,8 @@ These were weighed by argument. Only the chosen ones were built.
 - **That a copy always has the marker.** The marker's name sorts after the archive's objects, so a copy that is cut short can lack just that, and passed for a store that had lost its marker. Listing every such store
   would have stopped a cluster whose own store lost both objects of the marker and one more. So the leader also remembers the stamp of its last archived object. That is one more request a second, made beside another.
 - **That a backup of an unchanged cluster had nothing to do.** It skipped storing the catalog without looking whether the destination still had it.
+- **That a stopped etcd at hand is the cluster's.** `--data` has a default, so the first version took a running cluster for stopped beside any other `spur up` that had gone further. It now compares hashes, and not epochs.
+- **That a note of adoption is for one loss.** It stayed for a minute, or for ever in a store that was then not used, and excused every copy of that store. It now names the epoch that was judged, and ends with the next marker.
 
 ## What it costs, and gains
 

@@ -62,19 +62,19 @@ func (a *adopting) run(ctx context.Context, out io.Writer) error {
 	if listing.Newest().Kind == archive.Backup {
 		return fmt.Errorf("%s is a backup, which a cluster would take apart; restore it with `spur recover --from`, or adopt an empty store", a.store.location)
 	}
-	finding, whole, err := a.examine(ctx, store)
+	found, err := a.examine(ctx, store)
 	if err != nil {
 		return err
 	}
-	if !whole && !a.acceptLoss {
-		return errLoss(finding + "\nIf a whole store is left, use that. Otherwise what the shards' disks can't write again is lost.")
+	if !found.whole && !a.acceptLoss {
+		return errLoss(found.text + "\nIf a whole store is left, use that. Otherwise what the shards' disks can't write again is lost.")
 	}
 	// A whole store needs no note. The leader lists it again, and so notices if the cluster has gone further meanwhile.
 	if a.acceptLoss {
 		if err := a.store.createAlone(); err != nil {
 			return err
 		}
-		if err := archive.Adopt(ctx, store); err != nil {
+		if err := archive.Adopt(ctx, store, found.epoch); err != nil {
 			return err
 		}
 	}
@@ -84,24 +84,35 @@ func (a *adopting) run(ctx context.Context, out io.Writer) error {
 			return err
 		}
 	}
-	fmt.Fprintf(out, "%s\nStart the cluster as usual, with that store for every process.\n", finding)
+	fmt.Fprintf(out, "%s\nStart the cluster as usual, with that store for every process.\n", found.text)
 	return nil
 }
 
-// examine says in a sentence what the store lacks.
-func (a *adopting) examine(ctx context.Context, store objstore.Store) (finding string, whole bool, _ error) {
+// storeFinding is the result of comparing a store with a catalog's disk.
+type storeFinding struct {
+	// text says in a sentence what the store lacks.
+	text  string
+	whole bool
+	// epoch is the disk's, or 0 if there was none.
+	epoch uint64
+}
+
+func (a *adopting) examine(ctx context.Context, store objstore.Store) (storeFinding, error) {
 	disks, err := a.findDisks()
 	if err != nil {
-		return "", false, err
+		return storeFinding{}, err
 	}
-	lack, err := recovery.CompareWithDisks(ctx, store, disks)
+	lack, epoch, err := recovery.CompareWithDisks(ctx, store, disks)
+	found := storeFinding{epoch: epoch}
 	switch {
 	case errors.Is(err, recovery.ErrNoDisk):
-		return fmt.Sprintf("Only a catalog's disk can tell what %s lacks. Name one with --data or --catalog-disk.", a.store.location), false, nil
+		found.text = fmt.Sprintf("Only a catalog's disk can tell what %s lacks. Name one with --data or --catalog-disk.", a.store.location)
 	case err != nil:
-		return "", false, err
+		return found, err
 	case lack.Count > 0:
-		return fmt.Sprintf("%s lacks %v.", a.store.location, lack), false, nil
+		found.text = fmt.Sprintf("%s lacks %v.", a.store.location, lack)
+	default:
+		found.text, found.whole = a.store.location+" has every object that the catalog's disk names.", true
 	}
-	return fmt.Sprintf("%s has every object that the catalog's disk names.", a.store.location), true, nil
+	return found, nil
 }

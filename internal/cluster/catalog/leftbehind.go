@@ -72,8 +72,8 @@ func (r *replica) checkNotLeftBehind(untimed context.Context, own archive.Listin
 			return err
 		}
 	}
-	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, nil)
-	if err != nil || len(found.Adoptions) > 0 {
+	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
+	if err != nil || found.Adopted {
 		return err
 	}
 	verdict := errLeftBehind

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,47 @@ func TestABackupOfAStateThatTheDestinationHasStoresItsLostCatalogAgain(t *testin
 			require.EqualValues(t, 1, requireWhole(t, backup))
 		}
 	})
+}
+
+// --data has a default, so a backup that names only a store may be beside any stopped cluster.
+func TestAnotherClustersStoppedLogChangesNothingForABackup(t *testing.T) {
+	run(t, 1, func(t *testing.T, other *cluster) {
+		time.Sleep(4 * time.Second)
+		require.NoError(t, other.members[0].stop())
+		c := newCluster(t, 1)
+		config := recovery.BackupConfig{From: c.store, To: memstore.New(), Work: t.TempDir(), StoppedLog: other.entries()}
+		_, err := recovery.Backup(t.Context(), config)
+		require.NoError(t, err)
+		require.NoError(t, c.members[0].stop())
+		_, err = recovery.Backup(t.Context(), config)
+		require.ErrorIs(t, err, recovery.ErrUnproved)
+	})
+}
+
+func TestALossThatWasAcceptedExcusesNoLaterOne(t *testing.T) {
+	for name, started := range map[string]bool{"in a copy of the adopted store": true, "in a store that was adopted and never used": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				only := c.members[0]
+				first := c.pushBundle("o/a")
+				require.NoError(t, only.stop())
+				adopted := c.copyOfStore()
+				require.NoError(t, adopted.Delete(t.Context(), first))
+				require.NoError(t, archive.Adopt(t.Context(), adopted, c.head()))
+				if started {
+					c.store = adopted
+				}
+				only.start()
+				later := c.pushBundle("o/later")
+				require.NoError(t, only.stop())
+
+				c.store = adopted
+				c.store = c.copyOfStore()
+				c.removeObjects(later)
+				require.Contains(t, strings.Join(c.store.Names(), " "), ".adopted.")
+				requireRefusesItsStore(t, only)
+			})
+		})
+	}
 }

@@ -114,7 +114,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 		return found, fmt.Errorf("%w (this one is a backup)", archive.ErrOtherStore)
 	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
-	if err != nil || len(found.Current) > 0 || len(found.Adoptions) > 0 {
+	if err != nil || len(found.Current) > 0 || found.Adopted {
 		return found, err
 	}
 	var isOwn bool

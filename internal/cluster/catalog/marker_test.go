@@ -79,7 +79,7 @@ func TestACatalogTakesAnotherStoreOnlyOnceThatIsAdopted(t *testing.T) {
 				c.store = wrong
 				require.NoError(t, c.restart())
 				require.Equal(t, before, wrong.Names())
-				require.NoError(t, archive.Adopt(t.Context(), wrong))
+				require.NoError(t, archive.Adopt(t.Context(), wrong, 0))
 				require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
 
 				require.NoError(t, c.pushWith(storeproof.New(wrong), "o/b"))
@@ -208,7 +208,7 @@ func TestAStoreThatIsEmptiedUnderTheClusterTakesNoPushUntilItIsAdopted(t *testin
 		require.ErrorIs(t, c.pushWith(prover, "o/b"), archive.ErrOtherStore)
 		c.begin(admin, 0) // Searches go on.
 
-		require.NoError(t, archive.Adopt(t.Context(), c.store))
+		require.NoError(t, archive.Adopt(t.Context(), c.store, 0))
 		time.Sleep(2 * checkpointEvery)
 		require.NoError(t, c.pushWith(prover, "o/b"))
 	})
@@ -266,7 +266,7 @@ func TestACatalogNeverTakesItsBackupForItsStore(t *testing.T) {
 func TestACopyOfAnAdoptedStoreIsNotAdoptedWithIt(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		require.NoError(t, archive.Adopt(t.Context(), c.store))
+		require.NoError(t, archive.Adopt(t.Context(), c.store, 0))
 		require.NoError(t, c.restart())
 		time.Sleep(checkpointEvery + maxArchiveWait)
 		copied := c.copyOfStore()

@@ -106,7 +106,7 @@ func TestASnapshotThatLacksAPushStopsALoneCatalogUntilItIsAdopted(t *testing.T) 
 				moveTo(c.members[0], snapshot)
 				require.Error(t, c.pushInto(snapshot, "o/astray"))
 
-				require.NoError(t, archive.Adopt(t.Context(), snapshot))
+				require.NoError(t, archive.Adopt(t.Context(), snapshot, 0))
 				require.ErrorIs(t, c.restart(), errLeftBehind)
 				require.NoError(t, c.pushInto(snapshot, "o/next"))
 			})

@@ -43,9 +43,7 @@ func (c *copier) foldCurrent(ctx context.Context) (h *history, proved bool, err 
 	if err := s.list(ctx, c.cluster); err != nil {
 		return nil, false, err
 	}
-	end := s.listing.Newest()
-	isStopped := slices.ContainsFunc(c.StoppedLog, func(e log.Entry) bool { return e.Epoch >= end.Last })
-	if !isStopped && end.Kind != archive.Backup {
+	if s.listing.Newest().Kind != archive.Backup && !s.endsWithin(ctx, c.StoppedLog) {
 		proved, err = s.listOnceCurrent(ctx, c.cluster)
 		if err != nil {
 			return nil, false, err
@@ -57,6 +55,19 @@ func (c *copier) foldCurrent(ctx context.Context) (h *history, proved bool, err 
 		return nil, false, err
 	}
 	return h, proved || endsAt(c.StoppedLog, h.Position()), nil
+}
+
+// endsWithin reports whether the archive's last entry is one of a stopped etcd's, so that no leader will extend it. That etcd may be another cluster's.
+func (s *source) endsWithin(ctx context.Context, stopped []log.Entry) bool {
+	if len(stopped) == 0 {
+		return false
+	}
+	tail, err := archive.ReadNewest(ctx, s.store, s.listing)
+	if err != nil || len(tail.Payloads) == 0 {
+		return false
+	}
+	last := archive.Entries(tail)[len(tail.Payloads)-1]
+	return slices.ContainsFunc(stopped, func(entry log.Entry) bool { return entry.Position == last.Position })
 }
 
 // endsAt reports whether a stopped etcd has an entry, and was offered no write and no other store after it.

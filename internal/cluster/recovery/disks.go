@@ -173,19 +173,20 @@ func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
 var ErrNoDisk = errors.New("no catalog's disk was found")
 
 // CompareWithDisks lists a store, which needn't exist, and returns what it lacks of all that the newest of these catalogs holds.
-func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string) (lack state.Lack, err error) {
+// It also returns the epoch of that catalog.
+func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string) (lack state.Lack, epoch uint64, err error) {
 	disks, err := readDisks(paths)
 	if err != nil || len(disks) == 0 {
-		return lack, cmp.Or(err, ErrNoDisk)
+		return lack, 0, cmp.Or(err, ErrNoDisk)
 	}
 	listing, unlisted := archive.List(ctx, store)
 	inventory, err := objstore.TakeInventory(ctx, store)
 	if err := cmp.Or(unlisted, err); err != nil && !errors.Is(err, objstore.ErrNoStore) {
-		return lack, err
+		return lack, 0, err
 	}
 	st, err := state.Open(vfs.Default, disks[0].path)
 	if err != nil {
-		return lack, err
+		return lack, 0, err
 	}
 	err = st.Read(func(v *state.View) error {
 		lack = v.LackOf(inventory, listing.Of(v.Meta().Cluster.Id).Where(v.Owns))
@@ -194,5 +195,5 @@ func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string)
 		}
 		return nil
 	})
-	return lack, errors.Join(err, st.Close())
+	return lack, disks[0].meta.Epoch, errors.Join(err, st.Close())
 }

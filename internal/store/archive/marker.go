@@ -152,9 +152,10 @@ func IsObjectsFault(ctx context.Context, store objstore.Store, marker *wire.Stor
 	return objstore.IsDamage(failure) || errors.Is(failure, objstore.ErrUnread) && CheckMarker(ctx, store, marker) == nil
 }
 
-// Adopt lets a catalog take a store that lacks its marker for the cluster's.
-func Adopt(ctx context.Context, store objstore.Store) error {
-	_, err := store.Put(ctx, objstore.Archive, adoptionLabel, 0, []byte(magic))
+// Adopt lets a catalog take a store for the cluster's, whatever that lacks. judged is the epoch of the catalog whose loss the operator
+// has accepted. The note ends with the next marker after that, so it excuses no later loss. With 0 it lasts until a leader deletes it.
+func Adopt(ctx context.Context, store objstore.Store, judged uint64) error {
+	_, err := store.Put(ctx, objstore.Archive, adoptionLabel, judged, []byte(magic))
 	return err
 }
 
@@ -164,8 +165,9 @@ type Markers struct {
 	Current []string
 	// Others holds those of all other markers.
 	Others []string
-	// Adoptions holds the notes that Adopt has left.
+	// Adoptions holds the notes that Adopt has left, and Adopted says that one of them still counts.
 	Adoptions []string
+	Adopted   bool
 }
 
 // Outdated returns the others that were stored before an epoch. A later one may be a new leader's.
@@ -179,12 +181,13 @@ func (m Markers) Outdated(before uint64) []string {
 // ListMarkers looks for a cluster's markers. current may be nil.
 func ListMarkers(ctx context.Context, store objstore.Store, cluster string, current *wire.StoreMarker) (found Markers, _ error) {
 	err := store.ListArchive(ctx, func(name string) error {
-		_, label, _, _ := objstore.ParseName(name)
+		_, label, epoch, _ := objstore.ParseName(name)
 		switch {
 		case slices.Contains(current.GetCopies(), name):
 			found.Current = append(found.Current, name)
 		case label == adoptionLabel:
 			found.Adoptions = append(found.Adoptions, name)
+			found.Adopted = found.Adopted || epoch == 0 || epoch >= current.GetBegun()
 		case label == markerLabel(cluster):
 			found.Others = append(found.Others, name)
 		}
