@@ -35,7 +35,7 @@ These were weighed by argument. Only the chosen ones were built.
 | | Open its database | It is up to 2 seconds behind after a crash, so the Raft log is needed anyway |
 | | Read the Raft log | Chosen. etcd syncs each write there before it answers. It also has appends that were refused, which can only withhold a proof |
 | What must a copy have? | What a restore would read | That leaves out objects that were given up, and the original may have got one back |
-| | Every object that is held | Chosen. A whole copy of a damaged store then needs `--accept-loss` once |
+| | Every object that is held and not replaced | Chosen. A whole copy of a damaged store then needs `--accept-loss` once |
 | What of a mark that lands after its objects were pruned? | Its run deletes it | The run may die first, and another may have kept that very state as a last good copy |
 | | List before naming | Chosen. It costs a download of the catalog and a listing for each earlier state, only while there are any |
 | What does `adopt-store` leave in a whole store? | Its note, as before | The note would also excuse whatever the cluster wrote elsewhere afterwards |
@@ -45,7 +45,9 @@ These were weighed by argument. Only the chosen ones were built.
 
 - **That `closed` could go altogether.** The flag on entries has a second job. An empty etcd starts from a recovery's seed unasked, so no write may be answered until the archive has passed the seed. That wait stays, for recoveries alone.
 - **That a copy always has the marker.** The marker's name sorts after the archive's objects, so a copy that is cut short can lack just that, and passed for a store that had lost its marker. Listing every such store
-  would have stopped a cluster whose own store lost both objects of the marker and one more. So the leader also remembers the stamp of its last archived object. That is one more request a second, made beside another.
+  would have stopped a cluster whose own store lost both objects of the marker and one more. The first version had the leader remember the stamp of its last archived object, and took the same loss under no leader for too rare to matter.
+  The random damage campaign met it in its first round. Now the log has each archived object's stamp, and any recent one will do. That is one more request a second, made beside another.
+- **That the original has every object that is held.** Trees and checkpoints that were replaced stay held for minutes, and no backup has them. So the campaign of recoveries had a whole copy of a restored store refused, for 193 objects that it lacked. Those no longer count.
 - **That a backup of an unchanged cluster had nothing to do.** It skipped storing the catalog without looking whether the destination still had it.
 - **That a stopped etcd at hand is the cluster's.** `--data` has a default, so the first version took a running cluster for stopped beside any other `spur up` that had gone further. It now compares hashes, and not epochs.
 - **That a note of adoption is for one loss.** It stayed for a minute, or for ever in a store that was then not used, and excused every copy of that store. It now names the epoch that was judged, and ends with the next marker.

@@ -67,6 +67,8 @@ type Batch struct {
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// If set: the leader's newest object of the archive, which the log hasn't named before.
 	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
+	// That object's stamp, or zero. It tells the store from a copy if the marker is lost.
+	ArchivedStamp int64 `protobuf:"varint,175,opt,name=archived_stamp,json=archivedStamp,proto3" json:"archived_stamp,omitempty"`
 	// If set, it takes the place of Meta.store_marker, before the commands.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -269,6 +271,13 @@ func (x *Batch) GetArchived() string {
 		return x.Archived
 	}
 	return ""
+}
+
+func (x *Batch) GetArchivedStamp() int64 {
+	if x != nil {
+		return x.ArchivedStamp
+	}
+	return 0
 }
 
 func (x *Batch) GetStoreMarker() *StoreMarker {
@@ -5407,7 +5416,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\n" +
-	"sync.proto\"\xee\x06\n" +
+	"sync.proto\"\x96\a\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5443,7 +5452,8 @@ const file_log_proto_rawDesc = "" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
-	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x124\n" +
+	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12&\n" +
+	"\x0earchived_stamp\x18\xaf\x01 \x01(\x03R\rarchivedStamp\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
 	"\f_floor_limit\"c\n" +
 	"\vStoreMarker\x12\x0e\n" +

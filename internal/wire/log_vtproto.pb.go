@@ -49,6 +49,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedStamp))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Archived) > 0 {
 		i -= len(m.Archived)
 		copy(dAtA[i:], m.Archived)
@@ -5169,6 +5176,9 @@ func (m *Batch) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ArchivedStamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedStamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7972,6 +7982,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Archived = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedStamp", wireType)
+			}
+			m.ArchivedStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedStamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

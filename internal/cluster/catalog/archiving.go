@@ -31,13 +31,19 @@ const (
 type ownStore struct {
 	// marked is the last marker that this replica stored.
 	marked atomic.Pointer[termMarker]
-	// unlogged is the name of its newest object of the archive, until an entry takes it.
-	unlogged atomic.Pointer[string]
+	// unlogged is its newest object of the archive, until an entry takes it.
+	unlogged atomic.Pointer[stampedObject]
 	// current is the last term in which its store was found not to be left behind.
 	current atomic.Uint64
 	seen    newestSeen
 	// archiving is the term in which the archiver may write to it. Only the archiver's goroutine uses it.
 	archiving uint64
+}
+
+// stampedObject is an object and the store's record of when it was put there, or zero if the store didn't give that.
+type stampedObject struct {
+	name  string
+	stamp int64
 }
 
 // keepArchive stores an object each second, and at once while writes wait for one.
@@ -144,7 +150,10 @@ func (r *replica) extendArchive(ctx context.Context, meta *wire.Meta, anchor []*
 	pushed := own.seen.pushed.Load()
 	return r.archiver.Extend(ctx, meta, anchor, func(name string) error {
 		stamped := make(chan *stampedObject, 1)
-		go func() { stamped <- stampObject(ctx, r.Store, name) }()
+		go func() {
+			stamp, _ := r.Store.Stamp(ctx, name) // The stamps of its neighbours will do.
+			stamped <- &stampedObject{name, stamp}
+		}()
 		if err := r.checkNotSwapped(ctx, own.marked.Load().StoreMarker); err != nil {
 			// Nothing more goes to this store until it has been judged and marked again. But a check that
 			// the process's stop cut short has found nothing, and flushArchive makes its own.
@@ -155,8 +164,7 @@ func (r *replica) extendArchive(ctx context.Context, meta *wire.Meta, anchor []*
 		}
 		own.seen.archived.Store(&[]string{name})
 		own.seen.pushed.CompareAndSwap(pushed, nil)
-		own.unlogged.Store(&name)
-		own.seen.stamped.Store(<-stamped)
+		own.unlogged.Store(<-stamped)
 		return nil
 	})
 }

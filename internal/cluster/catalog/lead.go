@@ -146,8 +146,9 @@ func (r *replica) write() (nodes int, wrote written) {
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.Secured())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
 		batch.Ailing = r.ailment.ails(now, r.CheckpointEvery)
-		if name := r.own.unlogged.Swap(nil); name != nil {
-			batch.Archived = *name
+		archived := r.own.unlogged.Swap(nil)
+		if archived != nil {
+			batch.Archived, batch.ArchivedStamp = archived.name, archived.stamp
 		}
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -102,7 +103,33 @@ func (r *replica) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error)
 		}
 		verdict = r.checkOriginal(ctx, meta.StoreMarker)
 	}
-	return verdict == nil || r.own.seen.wasIn(ctx, r.Store), nil
+	if verdict == nil || errors.Is(verdict, archive.ErrCopy) {
+		return verdict == nil, nil
+	}
+	return r.hasArchivedStamp(ctx, meta)
+}
+
+// hasArchivedStamp stands in for a marker that is lost. It reports whether any of the last objects that were archived since still has the stamp that the log gives it.
+func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, error) {
+	after := max(meta.StoreMarker.Begun, meta.Epoch-min(meta.Epoch, archiver.MaxRecent))
+	entries, err := r.archiver.Entries(ctx, after+1, meta.Epoch)
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range slices.Backward(entries) {
+		batch := &wire.Batch{}
+		if err := batch.UnmarshalVT(entry.Payload); err != nil {
+			return false, err
+		}
+		if batch.ArchivedStamp == 0 {
+			continue
+		}
+		stamp, err := r.Store.Stamp(ctx, batch.Archived)
+		if err == nil && stamp == batch.ArchivedStamp {
+			return true, nil
+		}
+	}
+	return false, ctx.Err()
 }
 
 // checkWhole lists the store, and returns errLeftBehind if it lacks anything that the cluster holds.

@@ -191,3 +191,41 @@ func TestALossThatWasAcceptedExcusesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatLosesItsMarkerAndMoreWhileNoCatalogRunsIsNotTakenForACopy(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		bundle := c.pushBundle("o/a")
+		time.Sleep(5 * archiveEvery)
+		only := c.members[0]
+		newest := only.server.Load().live.Load().state.Meta().Archived
+		require.NoError(t, only.stop())
+		c.removeObjects(append(markersIn(c.store), bundle, newest)...)
+		only.runFor(2 * unfitElectionAfter)
+		c.pushBundle("o/next")
+	})
+}
+
+// A backup has no tree or checkpoint that was replaced, though its catalog still holds them.
+func TestAStoreThatWasJustRestoredCanBeMoved(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1", &wire.Run{Object: c.upload(c.store, "tree")})
+		c.push("o/a", "2")
+		replaced := c.checkpointShard("")
+		c.checkpointShard(c.checkpointShard(replaced))
+		only, backup, restored := c.members[0], memstore.New(), memstore.New()
+		require.NoError(t, only.stop())
+		_, err := c.backUpStopped(backup)
+		require.NoError(t, err)
+		_, err = restore(t, backup, restored)
+		require.NoError(t, err)
+		require.NotContains(t, restored.Names(), replaced)
+		c.store = restored
+		c.recoverBeside()
+
+		c.store = c.copyOfStore()
+		only.runFor(2 * unfitElectionAfter)
+		c.pushBundle("o/next")
+	})
+}

@@ -22,39 +22,11 @@ var errLacksNewest = errors.New("the object store lacks the cluster's newest obj
 type newestSeen struct {
 	// archived holds the archive's newest object, and pushed the lastObjects of a push that came later.
 	archived, pushed atomic.Pointer[[]string]
-	// stamped is the archive's newest object too. It tells the store from a copy if the marker is lost.
-	stamped atomic.Pointer[stampedObject]
-}
-
-// stampedObject is an object and the store's record of when it was put there.
-type stampedObject struct {
-	name  string
-	stamp int64
-}
-
-// stampObject returns nil if the store doesn't give the stamp.
-func stampObject(ctx context.Context, store objstore.Store, name string) *stampedObject {
-	stamp, err := store.Stamp(ctx, name)
-	if err != nil {
-		return nil
-	}
-	return &stampedObject{name, stamp}
-}
-
-// wasIn reports whether a store is shown to be the one that the leader last archived to.
-func (n *newestSeen) wasIn(ctx context.Context, store objstore.Store) bool {
-	seen := n.stamped.Load()
-	if seen == nil {
-		return false
-	}
-	found := stampObject(ctx, store, seen.name)
-	return found != nil && *found == *seen
 }
 
 func (n *newestSeen) forget() {
 	n.archived.Store(nil)
 	n.pushed.Store(nil)
-	n.stamped.Store(nil)
 }
 
 // check returns errLacksNewest if a store lacks either.
