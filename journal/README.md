@@ -84,6 +84,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
+| [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
 | [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read |

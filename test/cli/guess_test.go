@@ -66,8 +66,7 @@ func newFolderHistory(t *testing.T, seed uint64) *folderHistory {
 	var err error
 	h.ann, err = client.New(client.Config{Server: h.URL, Token: strings.TrimSpace(h.must("token", "create", "ann"))})
 	require.NoError(t, err)
-	h.home.Write(files{"push-token": h.must("token", "create", "ci", "--push=me,top,a,.hidden")})
-	h.pushToken = h.home.Join("push-token")
+	h.pushToken = strings.TrimSpace(h.must("token", "create", "ci", "--push=me,top,a,b,x,y,site,.hidden"))
 	return h
 }
 
@@ -207,13 +206,17 @@ func (h *folderHistory) sights() map[sight]bool {
 
 func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	h.note("push", dir)
-	args := []string{"push", "--wait", dir.Path}
-	if h.random.IntN(3) == 0 {
-		args = append(args, "--server", h.URL, "--token-file", h.pushToken) // It isn't shown readers, so only the catalog can refuse.
+	pusher := h.command("push", "--wait", dir.Path)
+	if h.random.IntN(2) == 0 {
+		pusher.Env = append(pusher.Env, "SPUR_TOKEN="+h.pushToken) // It isn't shown readers, so only the catalog can refuse.
 	}
 	before, seen := h.repos(), h.sights()
 	lastCommits := maps.Clone(h.lastCommits)
-	h.refusals += strings.Count(h.run(args...).Stderr, "others can read it")
+	out, err := pusher.CombinedOutput()
+	if err != nil {
+		require.Contains(h.t, string(out), "--repo", "it may fail only for want of a name")
+	}
+	h.refusals += strings.Count(string(out), "others can read it")
 
 	proved := map[string]bool{}
 	for _, old := range before {

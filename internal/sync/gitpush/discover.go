@@ -182,7 +182,10 @@ func (f *Found) addRepos(root string, paths []string) {
 		}
 		source.Name, source.IsNested = nameUnder(root, path), i > 0
 		f.Sources = append(f.Sources, source)
-		f.workTrees = append(f.workTrees, path)
+		// A push of one clone is too frequent to search all that it ignores, only for a notice.
+		if path != root {
+			f.workTrees = append(f.workTrees, path)
+		}
 	}
 }
 
