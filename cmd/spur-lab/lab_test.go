@@ -21,11 +21,15 @@ type lab struct {
 	target []string
 }
 
-func newLab(t *testing.T, upFlags ...string) (*lab, *harness.Cluster) {
+func smallSource(t *testing.T) []string {
 	source, err := corpus.GoSource()
 	require.NoError(t, err)
+	return []string{"--source", filepath.Join(source, "net", "http")}
+}
+
+func newLab(t *testing.T, upFlags ...string) (*lab, *harness.Cluster) {
 	cluster := harness.Up(t, upFlags...)
-	return &lab{t, []string{"--source", filepath.Join(source, "net", "http")}, []string{"--server", cluster.URL, "--data", cluster.Dir}}, cluster
+	return &lab{t, smallSource(t), []string{"--server", cluster.URL, "--data", cluster.Dir}}, cluster
 }
 
 func (l *lab) try(line string, more ...[]string) (string, error) {

@@ -84,6 +84,9 @@ func (m *Member) FillDisk() (free func()) {
 	return func() { require.NoError(m.fleet.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &before, nil)) }
 }
 
+// Addresses returns where the member takes calls, and where it serves its metrics.
+func (m *Member) Addresses() (calls, metrics string) { return m.listen, m.metrics }
+
 // Metric returns the value of one of the member's metrics that has no labels.
 func (m *Member) Metric(ctx context.Context, name string) (float64, error) {
 	text, err := (&contract.Client{URL: "http://" + m.metrics}).Do(ctx, http.MethodGet, "/metrics", nil, nil)

@@ -2,6 +2,7 @@ package oneshard
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -67,4 +68,33 @@ func TestAHedgeHidesRareStragglersAndNotCommonOnes(t *testing.T) {
 	require.Equal(t, time.Millisecond, slowestHedged(waits(0), delay))
 	require.Equal(t, delay+time.Millisecond, slowestHedged(waits(2), delay)) // 2,000 × 0.002² is under 1%.
 	require.Equal(t, time.Second, slowestHedged(waits(3), delay))
+}
+
+func TestTheJudgeFindsDeadFilesAndThoseOfOthers(t *testing.T) {
+	source := Repo{"o/r", func(_ context.Context, file func(string, []byte)) error {
+		for n := range 20 * privateFiles {
+			file(fmt.Sprint("f", n), fmt.Appendf(nil, "alpha %d", n))
+		}
+		return nil
+	}}
+	judge := Judge{Concurrency: 1, Host: Host{Sources: []Repo{source}, DeadPerMille: 200}}
+	examples := map[string]hostedFile{}
+	require.NoError(t, deal(t.Context(), source, func(f hostedFile) { examples[fmt.Sprint(f.readers == nil, f.fateAt(200))] = f }))
+	public := func(its fate) hostedFile { return examples[fmt.Sprint(true, its)] }
+	private := examples[fmt.Sprint(false, untouched)]
+	isRight := func(user string, content []byte) bool {
+		answer := Answer{Query: Query{User: user, Terms: oneRegex("alpha")}, Blobs: []string{load.BlobID(content)}}
+		wrong, err := judge.Check(t.Context(), nil, &Result{Answers: []Answer{answer}})
+		require.NoError(t, err)
+		return len(wrong) == 0
+	}
+	require.Len(t, examples, 6)
+	require.True(t, isRight("", public(untouched).content))
+	require.True(t, isRight("", public(rewritten).rewrittenContent()))
+	require.True(t, isRight(private.readers[0], private.content))
+	require.False(t, isRight("stranger", private.content))
+	require.False(t, isRight("", public(deleted).content))
+	require.False(t, isRight("", public(rewritten).content))
+	judge.Closed = []string{source.Name}
+	require.False(t, isRight("", public(untouched).content))
 }
