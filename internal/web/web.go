@@ -29,6 +29,8 @@ func Handler() http.Handler {
 	for _, route := range []string{"/{$}", "/file", "/tree", "/repos", "/status", "/signin"} {
 		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
 	}
+	// A browser asks for this when it shows plain text, such as a raw file.
+	mux.HandleFunc("GET /favicon.ico", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/logo.svg") })
 	mux.HandleFunc("GET /edit-query", serveEdit)
 	mux.HandleFunc("GET /assets/dialects.js", serveDialects)
 	mux.HandleFunc("GET /assets/{name...}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/"+r.PathValue("name")) })
