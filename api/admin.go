@@ -67,7 +67,7 @@ type Status struct {
 	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
 	Repairing int `json:"repairing"`
 	// Reindexing means that shards are indexing the definitions and words of what an earlier release stored, and have
-	// ReindexBytes of content to go. Until that ends, results are in the old order and symbol: is unavailable.
+	// ReindexBytes of content to go. A shard is missing from answers until one of its replicas is done.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
 	// Outage means that over half of the machines are down. Their replicas aren't rebuilt unless they are drained.

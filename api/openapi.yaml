@@ -974,7 +974,7 @@ components:
         damaged_repos: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
-        reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Until that ends, symbol: gets 503."}
+        reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Each is missing from answers until one of its replicas is done."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}

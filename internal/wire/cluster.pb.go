@@ -3834,8 +3834,7 @@ type ClusterStatus struct {
 	Damaged      []string `protobuf:"bytes,31,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	// The shards, and the catalog, with a checkpoint that can't be relied on.
 	Renewing uint32 `protobuf:"varint,32,opt,name=renewing,proto3" json:"renewing,omitempty"`
-	// Searches don't rank by class yet. outdated_bytes sums up each shard's slowest replica.
-	Reindexing    bool   `protobuf:"varint,40,opt,name=reindexing,proto3" json:"reindexing,omitempty"`
+	// It sums up each shard's slowest replica.
 	OutdatedBytes uint64 `protobuf:"varint,41,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	LeaderVersion string `protobuf:"bytes,60,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// The moment that the newest backup holds, in seconds since 1970, or 0 if the leader knows of none.
@@ -4026,13 +4025,6 @@ func (x *ClusterStatus) GetRenewing() uint32 {
 		return x.Renewing
 	}
 	return 0
-}
-
-func (x *ClusterStatus) GetReindexing() bool {
-	if x != nil {
-		return x.Reindexing
-	}
-	return false
 }
 
 func (x *ClusterStatus) GetOutdatedBytes() uint64 {
@@ -4715,7 +4707,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd6\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbc\x06\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4742,14 +4734,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x10 \x03(\v2\x10.spur.NodeStatusR\x05nodes\x12#\n" +
 	"\rdamaged_repos\x18\x1e \x01(\x04R\fdamagedRepos\x12\x18\n" +
 	"\adamaged\x18\x1f \x03(\tR\adamaged\x12\x1a\n" +
-	"\brenewing\x18  \x01(\rR\brenewing\x12\x1e\n" +
-	"\n" +
-	"reindexing\x18( \x01(\bR\n" +
-	"reindexing\x12%\n" +
+	"\brenewing\x18  \x01(\rR\brenewing\x12%\n" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
 	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\x12\x1f\n" +
 	"\vlast_backup\x18= \x01(\x03R\n" +
-	"lastBackup\"u\n" +
+	"lastBackupJ\x04\b(\x10)\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +

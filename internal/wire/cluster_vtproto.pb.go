@@ -3768,18 +3768,6 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Reindexing {
-		i--
-		if m.Reindexing {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Renewing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewing))
 		i--
@@ -5683,9 +5671,6 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.Renewing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Renewing))
-	}
-	if m.Reindexing {
-		n += 3
 	}
 	if m.OutdatedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutdatedBytes))
@@ -15334,26 +15319,6 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reindexing", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Reindexing = bool(v != 0)
 		case 41:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedBytes", wireType)

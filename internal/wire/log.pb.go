@@ -53,9 +53,9 @@ type Batch struct {
 	LostPushes []*LostPush `protobuf:"bytes,24,rep,name=lost_pushes,json=lostPushes,proto3" json:"lost_pushes,omitempty"`
 	// Shards that have neither a replica nor a checkpoint that is whole.
 	LostShards []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
-	// The replicas have indexed the definitions and words of all that format 1 stored.
+	// Before format 5: the replicas have indexed the definitions and words of all that format 1 stored.
 	Reindexed bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
-	// They have also indexed again all that format 2 stored, or the cluster is new.
+	// Before format 5: they have also indexed again all that format 2 stored, or the cluster is new.
 	HasKinds bool `protobuf:"varint,90,opt,name=has_kinds,json=hasKinds,proto3" json:"has_kinds,omitempty"`
 	// If set, the log floor goes no further than this.
 	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
@@ -4603,7 +4603,9 @@ type Meta struct {
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
 	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
-	// The epoch from which all repositories are listed by audience. Until then
+	// The first epoch of that format, from format 5 on. No earlier snapshot can be read.
+	FormatStart uint64 `protobuf:"varint,19,opt,name=format_start,json=formatStart,proto3" json:"format_start,omitempty"`
+	// Before format 5: the epoch from which all repositories are listed by audience. Until then
 	// it is zero, and those up to audiences_through are.
 	AudiencesFrom    uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
 	AudiencesThrough uint32 `protobuf:"varint,18,opt,name=audiences_through,json=audiencesThrough,proto3" json:"audiences_through,omitempty"`
@@ -4613,11 +4615,11 @@ type Meta struct {
 	Closed bool `protobuf:"varint,25,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The newest entry that marked a repository as damaged.
 	LastLoss uint64 `protobuf:"varint,30,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// The epoch from which searches know symbol:, or zero until there is one.
+	// Not zero once all repositories have today's steps of popularity.
 	ClassesFrom uint64 `protobuf:"varint,40,opt,name=classes_from,json=classesFrom,proto3" json:"classes_from,omitempty"`
-	// The epoch from which they rank by class, likewise.
+	// Before format 5: the epoch from which searches ranked by class.
 	KindsFrom uint64 `protobuf:"varint,90,opt,name=kinds_from,json=kindsFrom,proto3" json:"kinds_from,omitempty"`
-	// The repositories up to this id have the steps of popularity of format 2.
+	// Until classes_from is set: the repositories up to this id have those steps.
 	PopularityThrough uint32 `protobuf:"varint,41,opt,name=popularity_through,json=popularityThrough,proto3" json:"popularity_through,omitempty"`
 	// The bundles of pushes that were settled up to here are kept only for shards whose checkpoints are older.
 	BundleHorizon uint64 `protobuf:"varint,50,opt,name=bundle_horizon,json=bundleHorizon,proto3" json:"bundle_horizon,omitempty"`
@@ -4785,6 +4787,13 @@ func (x *Meta) GetLastChange() uint64 {
 func (x *Meta) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Meta) GetFormatStart() uint64 {
+	if x != nil {
+		return x.FormatStart
 	}
 	return 0
 }
@@ -5839,7 +5848,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xae\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd1\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5859,7 +5868,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x1f\n" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
-	"\x06format\x18\x10 \x01(\rR\x06format\x12%\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\x12!\n" +
+	"\fformat_start\x18\x13 \x01(\x04R\vformatStart\x12%\n" +
 	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12+\n" +
 	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12)\n" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +

@@ -4465,6 +4465,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.FormatStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatStart))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AudiencesThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AudiencesThrough))
 		i--
@@ -6895,6 +6902,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.AudiencesThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AudiencesThrough))
+	}
+	if m.FormatStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatStart))
 	}
 	if m.GenerationStart != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationStart))
@@ -18130,6 +18140,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AudiencesThrough |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatStart", wireType)
+			}
+			m.FormatStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatStart |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -103,8 +103,6 @@ type View struct {
 	Damaged *RepoSet `protobuf:"bytes,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// A Roaring bitmap of those that were marked after the first page. They still rank the files that they share, so none moves between pages.
 	DamagedSince []byte `protobuf:"bytes,11,opt,name=damaged_since,json=damagedSince,proto3" json:"damaged_since,omitempty"`
-	// E is from before the replicas had today's lists of definitions, so every file is in the last class.
-	ByTierOnly bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	// The Cluster.History that the epochs and ids belong to. A replica of another doesn't answer.
 	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	// The hash of the log's entry at A. A log that is rolled back keeps its history, and gives its epochs anew.
@@ -225,13 +223,6 @@ func (x *View) GetDamagedSince() []byte {
 		return x.DamagedSince
 	}
 	return nil
-}
-
-func (x *View) GetByTierOnly() bool {
-	if x != nil {
-		return x.ByTierOnly
-	}
-	return false
 }
 
 func (x *View) GetHistory() uint64 {
@@ -2601,7 +2592,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xd9\x03\n" +
+	"\fsearch.proto\x12\x04spur\"\xbd\x03\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2617,12 +2608,10 @@ const file_search_proto_rawDesc = "" +
 	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
 	"\adamaged\x18\n" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12#\n" +
-	"\rdamaged_since\x18\v \x01(\fR\fdamagedSince\x12 \n" +
-	"\fby_tier_only\x18( \x01(\bR\n" +
-	"byTierOnly\x12\x18\n" +
+	"\rdamaged_since\x18\v \x01(\fR\fdamagedSince\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vaccess_hash\x18Z \x01(\x06R\n" +
-	"accessHash\"3\n" +
+	"accessHashJ\x04\b(\x10)\"3\n" +
 	"\aRepoSet\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +

@@ -78,18 +78,6 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
-	if m.ByTierOnly {
-		i--
-		if m.ByTierOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.DamagedSince) > 0 {
 		i -= len(m.DamagedSince)
 		copy(dAtA[i:], m.DamagedSince)
@@ -2523,9 +2511,6 @@ func (m *View) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ByTierOnly {
-		n += 3
-	}
 	if m.History != 0 {
 		n += 10
 	}
@@ -3837,26 +3822,6 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				m.DamagedSince = []byte{}
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ByTierOnly", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ByTierOnly = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

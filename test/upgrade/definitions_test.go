@@ -5,10 +5,7 @@ package upgrade_test
 import (
 	"context"
 	"errors"
-	"net/http"
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +21,7 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := open(t, "testdata/v1.zip", lost)
-			awaitUpgradeOf(t, c, "testdata/v1.zip")
+			awaitUpgrade(t, c)
 			check(t, c)
 		})
 	}
@@ -65,57 +62,14 @@ func requireGlobal(t *testing.T, c *harness.Cluster) {
 	require.Equal(t, []string{"acme/closed@b1 app.py:1:settings = load()"}, find(t, c.Admin, "symbol:settings"))
 }
 
-// The shard process is kept from starting, so that the upgrade can't end before it has been seen and killed.
-// Package shard cuts the power at each step of the indexing itself.
-func TestSymbolIsRefusedUntilAnInterruptedUpgradeEnds(t *testing.T) {
-	t.Parallel()
-	c := unpack(t, "testdata/v1.zip", nil)
-	replicas := filepath.Join(c.Dir, "shard-0")
-	require.NoError(t, os.Rename(replicas, replicas+".aside"))
-	require.NoError(t, os.WriteFile(replicas, nil, 0o600))
-	c.Launch()
-	harness.Eventually(t, "the status to show the upgrade", func(ctx context.Context) error {
-		token, err := os.ReadFile(filepath.Join(c.Dir, "admin-token"))
-		if err != nil {
-			return err
-		}
-		c.Admin = &contract.Client{URL: c.URL, Token: strings.TrimSpace(string(token))}
-		status, err := c.Admin.Status(ctx)
-		if err == nil {
-			require.True(t, status.Reindexing)
-		}
-		return err
-	})
-	harness.Eventually(t, "symbol: to be refused for the upgrade", func(ctx context.Context) error {
-		_, err := c.Admin.Search(ctx, bySymbol)
-		require.Equal(t, http.StatusServiceUnavailable, contract.StatusOf(err), err)
-		if strings.Contains(err.Error(), "definitions are still being indexed") {
-			return nil
-		}
-		return err
-	})
-	c.Crash()
-
-	require.NoError(t, os.Remove(replicas))
-	require.NoError(t, os.Rename(replicas+".aside", replicas))
-	c.Start()
-	c.Crash()
-	c.Start()
-	awaitUpgradeOf(t, c, "testdata/v1.zip")
-	check(t, c)
-}
-
-// awaitDefinition searches until symbol: works. Till then it must be refused, or say that shards are missing.
+// awaitDefinition searches until symbol: works. Till then it must say that shards are missing.
 func awaitDefinition(t *testing.T, c *harness.Cluster) {
 	harness.Eventually(t, "symbol: to work", func(ctx context.Context) error {
 		page, err := c.Admin.Search(ctx, bySymbol)
-		switch {
-		case contract.StatusOf(err) == http.StatusServiceUnavailable:
-			return err
-		case err == nil && page.Has(contract.ReasonMissing):
+		require.NoError(t, err)
+		if page.Has(contract.ReasonMissing) {
 			return errors.New("shards are missing")
 		}
-		require.NoError(t, err)
 		require.Len(t, page.Results, 1)
 		require.Equal(t, "lib/shared.go", page.Results[0].Locations[0].Path)
 		require.True(t, page.Results[0].Lines[0].Definition)
@@ -123,16 +77,7 @@ func awaitDefinition(t *testing.T, c *harness.Cluster) {
 	})
 }
 
-// awaitUpgradeOf is awaitUpgrade for a stored folder. One of version 1 gains symbol: and today's ranking at one instant.
-func awaitUpgradeOf(t *testing.T, c *harness.Cluster, path string) {
-	if strings.HasPrefix(filepath.Base(path), "v1") {
-		awaitDefinition(t, c)
-		require.NoError(t, upgraded(t, c))
-	}
-	awaitUpgrade(t, c)
-}
-
-// awaitUpgrade waits for symbol:, and then for today's ranking.
+// awaitUpgrade waits for symbol:, and checks today's ranking.
 func awaitUpgrade(t *testing.T, c *harness.Cluster) {
 	awaitDefinition(t, c)
 	harness.Eventually(t, "the upgrade to end", func(context.Context) error { return upgraded(t, c) })

@@ -55,7 +55,7 @@ func TestAnUpgradeRefusesAnOldCopyOfTheStoreAndThenOpensTheRealOne(t *testing.T)
 
 			harness.ReplaceDir(t, store, saved)
 			c.Start()
-			awaitUpgradeOf(t, c, path)
+			awaitUpgrade(t, c)
 			check(t, c)
 		})
 	}

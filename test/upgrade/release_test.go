@@ -129,7 +129,7 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				earlier(t, func() {})
 				c := open(t, path, nil)
-				awaitUpgradeOf(t, c, path)
+				awaitUpgrade(t, c)
 				require.NoError(t, c.Stop(syscall.SIGTERM))
 				wipe(t, c, lost)
 				objects := harness.Files(filepath.Join(c.Dir, "objects"))

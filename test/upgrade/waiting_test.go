@@ -95,7 +95,7 @@ func TestUpgradeSurvivesKills(t *testing.T) {
 				c := unpack(t, path, lost)
 				killRepeatedly(c)
 				c.Start()
-				awaitUpgradeOf(t, c, path)
+				awaitUpgrade(t, c)
 				check(t, c)
 			})
 		}
@@ -117,11 +117,11 @@ func TestCachesWipedJustAfterTheUpgradeAreRebuilt(t *testing.T) {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				c := open(t, path, nil)
-				awaitUpgradeOf(t, c, path)
+				awaitUpgrade(t, c)
 				c.Crash()
 				wipe(t, c, lost)
 				c.Start()
-				awaitUpgradeOf(t, c, path)
+				awaitUpgrade(t, c)
 				check(t, c)
 			})
 		}
@@ -137,7 +137,7 @@ func TestRestartsJustAfterTheUpgradeAreNotTakenForARollback(t *testing.T) {
 			require.NoError(t, c.Stop(syscall.SIGTERM))
 			require.FileExists(t, filepath.Join(c.Dir, "shard-0", "seen"))
 			c.Start()
-			awaitUpgradeOf(t, c, path)
+			awaitUpgrade(t, c)
 			check(t, c)
 		})
 	}

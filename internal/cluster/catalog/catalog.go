@@ -215,7 +215,7 @@ func (s *Server) runReplica(running context.Context) error {
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {
-		if r.sync(ctx) != nil || st.Meta().Epoch == 0 {
+		if r.sync(ctx) != nil || !state.IsCurrent(st.Meta()) {
 			continue
 		}
 		if s.live.Swap(r) == nil {

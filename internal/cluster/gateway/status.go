@@ -56,7 +56,7 @@ func (s *Server) status(c *call) error {
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Stale: api.Stale(searcher.Lag(now.Mirrors.GetStale())), Syncs: describeSyncs(now.Mirrors.GetTroubled()),
-		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
+		Reindexing: now.OutdatedBytes > 0, ReindexBytes: int64(now.OutdatedBytes),
 		Etcd: found.etcd, Catalogs: found.catalogs, NeededHosts: found.neededHosts(now.Nodes, shards),
 		Log: api.LogStatus{
 			Leader: now.Leader, LeaderVersion: now.LeaderVersion, Head: now.Head, Visible: now.Visible,

@@ -183,9 +183,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
-	if meta.Format >= 2 { // Format 1 recorded no writers.
-		mark.Leader = meta.Leader
-	}
+	mark.Leader = state.RecordedLeader(meta)
 	if err := c.checkNotOvertaken(ctx, h); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 		given.Sure, given.Fallback = false, ""
 		return given
 	}
-	lacksPhrase := len(p.hits) > 0 && !p.begin.View.ByTierOnly && scan.ClassOf(p.hits[0].Key) > rank.Phrase
+	lacksPhrase := len(p.hits) > 0 && scan.ClassOf(p.hits[0].Key) > rank.Phrase
 	return p.adviseWith(ctx, p.results == 0, lacksPhrase)
 }
 

@@ -30,7 +30,7 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 		MaxLines: detail.GetMaxLines() - want.GetLinesGiven(), AfterLine: want.GetAfterLine(), MaxBytes: max(1, f.room), Yield: f.inText,
 	}
 	seg, byName := f.cursors.segment, !detail.GetUnranked() && len(f.classes) > 1
-	wantsBest := !detail.GetUnranked() && !f.view.ByTierOnly
+	wantsBest := !detail.GetUnranked()
 	if whole {
 		options.Place, options.DefinedFirst = want.GetMatches(), wantsBest
 		f.collector.Start(f.everyMatcher(), options)

@@ -293,7 +293,6 @@ func (h *history) ask() {
 		run.Ranker = h.caller()
 	}
 	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
-	req.View.ByTierOnly = h.IntN(10) == 0
 	if h.unusual {
 		req.View.Withheld = h.withheldFrom(run.Ranker, e)
 	}

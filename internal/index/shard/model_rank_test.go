@@ -101,7 +101,7 @@ func (q *modelQuery) classIfOwned(p *modelPlace, name *query.QualifiedName, owne
 
 // joinedDefinitions returns those of the name that the query's words make.
 func (q *modelQuery) joinedDefinitions(p *modelPlace) (wanted []modelDefinition) {
-	if len(q.ranking.Joined.Defined) == 0 || q.view.ByTierOnly {
+	if len(q.ranking.Joined.Defined) == 0 {
 		return nil
 	}
 	content := q.contents[p.id].Bytes
@@ -140,9 +140,6 @@ func (q *modelQuery) classOfWordsIn(line []byte, term int) rank.Class {
 // ownClass is the class that a location has by its language and path.
 func (q *modelQuery) ownClass(p *modelPlace) rank.Class {
 	class := rank.Other
-	if q.view.ByTierOnly {
-		return class
-	}
 	byFileName := func(names []string, exact rank.Class, ignoresCase bool) {
 		for name := path.Base(p.path); name != ""; name = name[:max(0, strings.LastIndexByte(name, '.'))] {
 			class = min(class, q.classAmong(names, name, exact, ignoresCase))
@@ -166,10 +163,10 @@ func (q *modelQuery) ownClass(p *modelPlace) rank.Class {
 
 func (q *modelQuery) rank(p *modelPlace) scan.Rank {
 	class := q.ownClass(p)
-	if class > rank.Phrase && !q.view.ByTierOnly && q.phrase != nil && q.phrase.Match(q.contents[p.id].Bytes) {
+	if class > rank.Phrase && q.phrase != nil && q.phrase.Match(q.contents[p.id].Bytes) {
 		class = rank.Phrase
 	}
-	if class != rank.Other || q.view.ByTierOnly || q.ranking.Words == nil {
+	if class != rank.Other || q.ranking.Words == nil {
 		return scan.RankOf(class, q.tier(p))
 	}
 	if _, ok := q.wordClasses[p.id]; !ok {
@@ -189,7 +186,7 @@ func (q *modelQuery) addDefinitions(hit *modelHit, best *modelPlace, unranked bo
 	}
 	for i, term := range q.Terms {
 		isSymbol := term.Kind == query.Symbol
-		if !term.Positive || !term.Kind.ReadsContent() || !isSymbol && (unranked || q.view.ByTierOnly) {
+		if !term.Positive || !term.Kind.ReadsContent() || !isSymbol && unranked {
 			continue
 		}
 		wanted = append(wanted, q.definitions(best, i)...)

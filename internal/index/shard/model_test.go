@@ -237,7 +237,7 @@ func (q *modelQuery) addLines(hit *modelHit, at *modelPlace, unranked bool) {
 	}
 	slices.Sort(hit.lines)
 	hit.lines = slices.Compact(hit.lines)
-	if !unranked && !q.view.ByTierOnly {
+	if !unranked {
 		hit.best = q.bestFirst(at.id, *hit)
 	}
 }

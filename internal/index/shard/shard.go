@@ -48,7 +48,7 @@ type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
 	Segments, Runs                  int
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Until it
-	// is zero, the replica answers only for the epochs before searches rank by class.
+	// is zero, the replica answers no search.
 	OutdatedBytes uint64
 	// Merging means that a merge is running, or is due once the shard has been quiet for a while.
 	Merging bool
@@ -167,7 +167,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	if err != nil {
 		return scan.Snapshot{}, err
 	}
-	if snap.outdated && !view.ByTierOnly {
+	if snap.outdated {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}

@@ -72,43 +72,28 @@ func TestVersion2sFilesGainDefinitionsAndKinds(t *testing.T) {
 	}
 }
 
-// checkThroughUpgrade searches a replica of an earlier version before it has indexed its content again, after each step of that, and at the end.
+// checkThroughUpgrade has a replica of an earlier version index its content again. It must answer nothing until the last step, and rightly afterwards.
 func (w *world) checkThroughUpgrade(queries ...string) {
 	s := w.shards[0]
-	check := func(byTierOnly bool) {
-		for _, source := range queries {
-			for _, v := range []*wire.View{w.now(source), view(source, 2, w.epoch())} {
-				v.ByTierOnly = byTierOnly
-				w.check(all(v), scan.Run{})
-				w.check(all(v), admin)
-			}
-		}
-	}
 	require.NotZero(w.t, s.Stats().OutdatedBytes)
 	for s.Stats().OutdatedBytes > 0 {
-		check(true)
-		resp, err := scan.Search(w.t.Context(), w.shards, all(w.now("alpha")), admin)
+		found, err := scan.Search(w.t.Context(), w.shards, all(w.now("alpha")), admin)
 		require.NoError(w.t, err)
-		require.Empty(w.t, resp.Answered, "it must not answer for the new order")
-		w.requireNoAnswerForSymbol()
+		require.Empty(w.t, found.Answered, "it lacks some definitions")
+		counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: w.now("symbol:app OR alpha"), Rate: 1}, 0, admin)
+		require.NoError(w.t, err)
+		require.Empty(w.t, counted.Answered, "it lacks some definitions")
 
 		worked, err := s.Maintain(w.t.Context())
 		require.NoError(w.t, err)
 		require.True(w.t, worked)
 	}
-	check(true)
-	check(false)
-}
-
-func (w *world) requireNoAnswerForSymbol() {
-	meanwhile := w.now("symbol:app OR alpha")
-	meanwhile.ByTierOnly = true
-	found, err := scan.Search(w.t.Context(), w.shards, all(meanwhile), admin)
-	require.NoError(w.t, err)
-	require.Empty(w.t, found.Answered, "it lacks some definitions")
-	counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: meanwhile, Rate: 1}, 0, admin)
-	require.NoError(w.t, err)
-	require.Empty(w.t, counted.Answered, "it lacks some definitions")
+	for _, source := range queries {
+		for _, v := range []*wire.View{w.now(source), view(source, 2, w.epoch())} {
+			w.check(all(v), scan.Run{})
+			w.check(all(v), admin)
+		}
+	}
 }
 
 func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {

@@ -51,8 +51,8 @@ func movedWorld(t *testing.T) *world {
 func TestAnOversizedFileThatVersion3TookForEmptyIsOversizedAgain(t *testing.T) {
 	w := movedWorld(t)
 	w.openStored("testdata/v3-moved")
+	w.checkThroughUpgrade()
 	v := w.now("content:insert")
-	v.ByTierOnly = true // as it is while an upgrade indexes again
 	require.EqualValues(t, 1, w.search(&wire.SearchRequest{View: v, CountOversized: true}, admin).Oversized[0])
 
 	standIn := blob.Oversized([]byte("dump.sql"))

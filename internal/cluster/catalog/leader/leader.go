@@ -128,12 +128,10 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
 	batch.Deaf = l.deafFor(now) >= downAfter
-	batch.Reindexed = s.reindexed()
-	batch.HasKinds = batch.Reindexed || meta.Epoch == 0
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		batch.Reindexed || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+		v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 

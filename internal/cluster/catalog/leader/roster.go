@@ -121,7 +121,7 @@ func (s *survey) standing(n *node, shard uint32) standing {
 		return unheard
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
-	case replica.OutdatedBytes > 0 && s.meta.KindsFrom != 0: // It was restored from an old checkpoint.
+	case replica.OutdatedBytes > 0: // It is indexing what an earlier release stored.
 		return absent
 	case silence >= quietAfter || replica.Applied < s.meta.Visible:
 		return lagging
@@ -182,7 +182,6 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
 	}
-	status.Reindexing = meta.KindsFrom == 0 || meta.KindsFrom > meta.Visible
 	status.Mirrors = v.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()

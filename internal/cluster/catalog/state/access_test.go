@@ -175,9 +175,9 @@ func TestACommandIsOvertakenOnlyByAWriteThatItCouldUndo(t *testing.T) {
 
 func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
 	h := openAt(t, t.TempDir())
-	// These are of format 1, so they are listed by audience only afterwards, in two entries.
+	// These are of format 1, so they are listed by audience only by the next entry.
 	old := &wire.Batch{Format: 1, Visible: 1, Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}
-	for i := range listedPerEntry + 1 {
+	for i := range convertedPerEntry + 1 {
 		old.Commands = append(old.Commands, setReaders(fmt.Sprint("o/", i), "user:staff"))
 	}
 	old.Commands = append(old.Commands, setReaders("o/r", "user:guest"))
@@ -186,8 +186,6 @@ func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
 	}
 	h.apply(h.Position().Next(encoded(old)))
 	seq := h.push("o/r", "c1", 3)
-	require.False(t, h.begin("", "org:o", 0).Scoped)
-	require.False(t, h.begin("", "org:nobody", 0).Scoped)
 	h.publish(seq)
 
 	scope := func(user, text string) []any {

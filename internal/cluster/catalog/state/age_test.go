@@ -160,7 +160,7 @@ func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 	}))
 }
 
-func TestATeamOfFormat1KeepsItsMembersAndItsPast(t *testing.T) {
+func TestATeamOfFormat1KeepsItsMembers(t *testing.T) {
 	h := openAt(t, t.TempDir())
 	old := []*wire.Command{setTeam("t", "stays", "leaves"), setTeam("other", "leaves"), setReaders("o/r", "team:t"), setReaders("o/other", "team:other")}
 	for i, cmd := range old {
@@ -173,7 +173,7 @@ func TestATeamOfFormat1KeepsItsMembersAndItsPast(t *testing.T) {
 	require.NoError(t, h.Read(func(v *View) error {
 		require.Equal(t, []any{[]string{"joins", "stays"}, uint32(2)}, []any{v.Team("t").Members, v.Team("t").Size})
 		for user, want := range map[string][2][]string{
-			"stays": {{"team:t"}, {"team:t"}}, "leaves": {{"team:t", "team:other"}, {"team:other"}}, "joins": {nil, {"team:t"}},
+			"stays": {{"team:t"}, {"team:t"}}, "leaves": {{"team:other", "team:t"}, {"team:other"}}, "joins": {nil, {"team:t"}},
 		} {
 			before, _ := v.teams(user, 1)
 			after, _ := v.teams(user, 2)

@@ -21,10 +21,14 @@ func (v *View) snapshot(epoch uint64) (uint64, error) {
 	if epoch == 0 {
 		return v.meta.Visible, nil
 	}
-	if epoch < max(v.meta.SnapshotHorizon, v.meta.GenerationStart) || epoch > v.meta.Visible {
+	if epoch < v.oldestSnapshot() || epoch > v.meta.Visible {
 		return 0, errSnapshotExpired()
 	}
 	return epoch, nil
+}
+
+func (v *View) oldestSnapshot() uint64 {
+	return max(v.meta.SnapshotHorizon, v.meta.GenerationStart, v.meta.FormatStart)
 }
 
 func errSnapshotExpired() error {
@@ -53,10 +57,6 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	if q == nil {
 		return resp, nil
-	}
-	view.ByTierOnly, err = v.ranksByTierOnly(content, q)
-	if err != nil {
-		return nil, err
 	}
 	s := v.newScope(who, content, v.meta.Visible)
 	view.Reader, view.Withheld = encodeCaller(s.withOpening()), s.withheld

@@ -15,12 +15,6 @@ import (
 
 // keepBundles holds a settled push's bundles until no shard can need them.
 func (t *txn) keepBundles(push *wire.Push) {
-	if !t.since(2) {
-		for _, bundle := range push.Bundles {
-			t.later(tableAtFloor, choreRelease, bundleHold(bundle))
-		}
-		return
-	}
 	if len(push.Bundles) == 0 {
 		return
 	}
@@ -66,12 +60,8 @@ func (t *txn) releaseOrFile(id key, row []byte) {
 		}
 	}
 	for _, bundle := range push.Bundles {
-		if t.since(4) {
-			// The checkpoints that make it needless may not be archived yet. The snapshot horizon waits for that.
-			t.later(tableAtHorizon, choreRelease, bundleHold(bundle))
-		} else {
-			t.release(bundleHold(bundle))
-		}
+		// The checkpoints that make it needless may not be archived yet. The snapshot horizon waits for that.
+		t.later(tableAtHorizon, choreRelease, bundleHold(bundle))
 	}
 }
 

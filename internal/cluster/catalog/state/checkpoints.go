@@ -49,7 +49,7 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 	}
 	// A replica that is this far back may yet find that its next entry was lost. What is mended or salvaged
 	// comes from a kept checkpoint, so it is of this history however old it is.
-	fromKept := c.Mended || c.Salvaged && v.meta.Format >= 3
+	fromKept := c.Mended || c.Salvaged
 	if c.Checkpoint.Epoch < v.meta.GenerationStart && !fromKept {
 		return nil, errStale("checkpoint")
 	}
@@ -69,7 +69,7 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	}
 	kept.KeptFiles = t.keepFiles(c)
 	t.moveHolds(t.Checkpoints(c.Shard)[len(kept.List)-1:], kept.List[0])
-	if t.since(2) && c.Shard != nil {
+	if c.Shard != nil {
 		kept.List[0].LastRepo = t.meta.LastRepo
 	}
 	if c.Salvaged {
@@ -93,7 +93,7 @@ func (t *txn) moveHolds(dropped []*wire.Checkpoint, added *wire.Checkpoint) {
 		}
 	}
 	for part := range added.Parts() {
-		if t.since(2) && spare[part] > 0 {
+		if spare[part] > 0 {
 			spare[part]--
 		} else {
 			t.hold(holdsOn(part), &wire.Hold{})

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -34,11 +33,7 @@ var errBadChores = errors.New("a row of chores is cut off")
 func (t *txn) later(table, kind byte, k key) {
 	t.chores++
 	chore := key{kind}.raw(k)
-	if t.since(3) {
-		t.queued[table] = protowire.AppendBytes(t.queued[table], chore)
-	} else {
-		t.set(t.choresKey(table), chore)
-	}
+	t.queued[table] = protowire.AppendBytes(t.queued[table], chore)
 }
 
 func (t *txn) choresKey(table byte) key { return in(table).epoch(t.meta.Epoch).id(t.chores) }
@@ -74,12 +69,15 @@ func (r *rows) choresIn(row []byte) iter.Seq[[]byte] {
 	}
 }
 
+// choreDoer does one chore that a horizon has reached.
+type choreDoer func(kind byte, target key, horizon uint64)
+
 // doChores does the chores of the epochs in (after, through].
-func (t *txn) doChores(table byte, after, through uint64) {
+func (t *txn) doChores(table byte, after, through uint64, do choreDoer) {
 	for k, row := range t.between(in(table).epoch(after+1), in(table).epoch(through+1)) {
 		t.delete(k)
 		for chore := range t.choresIn(row) {
-			t.doChore(chore[0], slices.Clone(chore[1:]), through)
+			do(chore[0], slices.Clone(chore[1:]), through)
 		}
 	}
 }
@@ -89,8 +87,7 @@ func (t *txn) doChore(kind byte, target key, horizon uint64) {
 	case choreDelete:
 		t.delete(target)
 	case choreBury:
-		row, _ := t.bytes(target)
-		if len(row) == stampLen && binary.BigEndian.Uint64(row) <= horizon {
+		if t.isBuriable(target, horizon) {
 			t.delete(target)
 			t.forgetOwner(target)
 		}
@@ -107,4 +104,10 @@ func (t *txn) doChore(kind byte, target key, horizon uint64) {
 	case choreReleaseKept:
 		t.releaseKept()
 	}
+}
+
+// isBuriable reports whether a versioned row is a deletion that a horizon has passed.
+func (r *rows) isBuriable(k key, horizon uint64) bool {
+	row, _ := r.bytes(k)
+	return len(row) == stampLen && writtenAt(row) <= horizon
 }

@@ -27,9 +27,6 @@ func logTime(meta *wire.Meta) int64 { return meta.BeganMs + int64(meta.AgeUs/100
 // surelyPassed returns a time of the log that has passed. This entry's stamp is a second
 // opinion, for the tokens of older formats, in case the stamp that began the log's time was ahead.
 func (t *txn) surelyPassed() int64 {
-	if !t.since(4) {
-		return t.batch.TimeMs
-	}
 	return min(logTime(t.before), t.batch.TimeMs)
 }
 

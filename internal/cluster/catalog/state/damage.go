@@ -298,7 +298,7 @@ func (t *txn) markDamaged(repos []uint32, firstLost map[uint32]uint64) {
 		row := &wire.Damage{ThroughPush: t.meta.LastPush}
 		if earlier := t.damageRow(repo); earlier != nil && earlier.HealedEpoch == 0 {
 			row.MarkedEpoch, row.FirstLost = earlier.MarkedEpoch, min(earlier.FirstLost, firstLost[repo])
-		} else if t.since(4) {
+		} else {
 			row.MarkedEpoch, row.FirstLost = t.meta.Epoch, firstLost[repo]
 		}
 		t.put(damageKey(repo), row)
@@ -340,19 +340,13 @@ func (t *txn) acceptWhileDamaged(push *wire.Push, replaces bool) {
 	if !t.needsFullPush(push.Repo) {
 		return
 	}
-	switch {
-	case replaces:
-		row := t.damageRow(push.Repo)
-		row.HealingPush = push.Seq
-		if t.since(4) {
-			row.ThroughPush = push.Seq - 1
-		}
-		t.put(damageKey(push.Repo), row)
-	case t.since(4):
+	if !replaces {
 		push.ToDamaged = true
-	default:
-		push.Bundles, push.Shards, push.Bytes = nil, nil, 0
+		return
 	}
+	row := t.damageRow(push.Repo)
+	row.HealingPush, row.ThroughPush = push.Seq, push.Seq-1
+	t.put(damageKey(push.Repo), row)
 }
 
 // clearFor has shards drop a repository's locations for a push that replaces them. They drop

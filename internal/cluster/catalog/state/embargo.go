@@ -81,15 +81,10 @@ func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 
 // beginEmbargo is called before a change that adds readers. It does nothing unless a
 // commit that has already been replaced is searchable, or is still to become so.
-func (t *txn) beginEmbargo(repo *wire.Repo) {
+func (t *txn) beginEmbargo(repo *wire.Repo, sameTeamsFrom uint64) {
 	last := repo.Acknowledged.GetNumber()
 	if last < 2 || last == repo.Indexed.GetNumber() {
 		return
-	}
-	// At another epoch the same list may have stood for other people.
-	sameTeamsFrom := t.meta.Epoch
-	if !t.since(3) {
-		sameTeamsFrom = 0
 	}
 	t.embargoFor([]awaiting{{repo.Id, last, repo.Word}}, sameTeamsFrom)
 }
@@ -122,17 +117,13 @@ func (t *txn) embargoFor(pushes []awaiting, sameTeamsFrom uint64) {
 }
 
 // holdBack is called before users join a team, or are named again. It tells the result what they wait for.
-func (t *txn) holdBack(team string, joining []string, result *wire.Result) {
-	if !t.since(4) {
-		return
-	}
+func (t *txn) holdBack(team string, joining []string, teamsChanged func(user string) uint64, result *wire.Result) {
 	if pushes := t.pendingFor(team); len(pushes) > 0 && len(joining) > 0 {
 		// An embargo that began after their teams last changed holds them back already. So
 		// a stream of new members adds none while shards are behind.
 		var changed uint64
 		for _, user := range joining {
-			_, last := t.teams(user, now)
-			changed = max(changed, last)
+			changed = max(changed, teamsChanged(user))
 		}
 		t.embargoFor(pushes, min(changed+1, t.meta.Epoch))
 	}

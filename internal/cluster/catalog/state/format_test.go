@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,10 +24,16 @@ import (
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
 var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4", "testdata/format5"}
 
-// eachOpening runs a test on a fixture's log and on its checkpoint.
+// eachOpening runs a test on a fixture's log and on its checkpoint, after an entry of today's format.
 func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {
-	t.Run(filepath.Base(fixture)+"/log", func(t *testing.T) { test(t, replayFixture(t, fixture)) })
-	t.Run(filepath.Base(fixture)+"/checkpoint", func(t *testing.T) { test(t, restoreFixture(t, fixture)) })
+	t.Run(filepath.Base(fixture)+"/log", func(t *testing.T) { test(t, replayFixture(t, fixture).upgraded()) })
+	t.Run(filepath.Base(fixture)+"/checkpoint", func(t *testing.T) { test(t, restoreFixture(t, fixture).upgraded()) })
+}
+
+// upgraded writes the entry with which a catalog takes the lead.
+func (h *history) upgraded() *history {
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), ExportPins: h.Meta().ExportPins})))
+	return h
 }
 
 func readPayloads(t *testing.T, fixture string) (payloads [][]byte) {
@@ -131,12 +138,20 @@ func TestStoredFormat4Opens(t *testing.T) {
 	})
 }
 
+// dump returns all rows. It lists each chore apart, since it doesn't matter how one entry's chores are packed into rows.
 func (h *history) dump() (lines []string) {
 	h.view(func(v *View) {
 		for k, value := range v.between(nil, nil) {
-			lines = append(lines, fmt.Sprintf("%q %x", k, value))
+			if !slices.Contains(choreTables, k[0]) {
+				lines = append(lines, fmt.Sprintf("%q %x", k, value))
+				continue
+			}
+			for chore := range v.choresIn(value) {
+				lines = append(lines, fmt.Sprintf("%q %q", k[:1+stampLen], chore))
+			}
 		}
 	})
+	slices.Sort(lines)
 	return lines
 }
 
@@ -151,20 +166,14 @@ func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
 func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
 	fixture := fixtures[len(fixtures)-1]
 	want, payloads := restoreFixture(t, fixture).dump(), readPayloads(t, fixture)
-	open := func(fs vfs.FS) *history {
-		s, err := Open(fs, "db")
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, s.Close()) })
-		return &history{State: s, t: t}
-	}
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
-	h := open(fs)
+	h := openOn(t, fs, "db")
 	for i, payload := range payloads {
 		h.replay(payload)
 		if i%3 == 0 {
 			require.NoError(t, h.Sync())
 		}
-		left := open(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		left := openOn(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), "db")
 		for _, later := range payloads[left.Meta().Epoch:] {
 			left.replay(later)
 		}

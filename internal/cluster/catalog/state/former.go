@@ -14,7 +14,7 @@ func formerNamesOf(name string) key { return in(tableFormerName).text(strings.To
 
 // keepFormerName is called before a repository loses its name.
 func (t *txn) keepFormerName(repo *wire.Repo, deleted bool) {
-	if repo.Source == "" || !t.since(4) {
+	if repo.Source == "" {
 		return
 	}
 	former := &wire.FormerName{Name: repo.Name, Source: repo.Source, Origin: repo.Origin, Commit: repo.Acknowledged.GetId(), Repo: repo.Id, Deleted: deleted}
@@ -24,7 +24,7 @@ func (t *txn) keepFormerName(repo *wire.Repo, deleted bool) {
 // dropEarlierDeletions is called before a repository is deleted. It removes the rows of those that had its name
 // and source and are gone, so that a source that is deleted and pushed over and over keeps one row.
 func (t *txn) dropEarlierDeletions(repo *wire.Repo) {
-	if repo.Source == "" || !t.since(4) {
+	if repo.Source == "" {
 		return
 	}
 	var gone []uint32

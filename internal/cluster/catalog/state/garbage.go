@@ -21,9 +21,7 @@ func (t *txn) noteIfGarbage(object string) {
 }
 
 func (t *txn) noteGarbage(object string) {
-	if t.since(2) {
-		t.set(garbageKey(object), nil)
-	}
+	t.set(garbageKey(object), nil)
 }
 
 // Garbage returns up to limit of the listed objects that the object horizon has passed, oldest

@@ -7,29 +7,45 @@ import (
 
 // moveHorizons takes the leader's horizons as far as is safe, and does what falls due.
 func (t *txn) moveHorizons() {
-	m := t.meta
-	m.ObjectHorizon = max(m.ObjectHorizon, min(t.batch.ObjectHorizon, m.Epoch))
+	t.moveObjectHorizon()
 	if t.batch.SnapshotHorizon == 0 {
 		return
 	}
+	moved := t.moveSnapshotHorizon(t.doChore)
+	if moved {
+		t.expireTokens(t.surelyPassed(), maxExpired)
+	}
+	t.moveMembershipHorizon()
+	t.sweepRosters()
+	t.sweepLists()
+	t.moveLogFloor()
+	t.moveBundleHorizon()
+}
+
+func (t *txn) moveObjectHorizon() {
+	t.meta.ObjectHorizon = max(t.meta.ObjectHorizon, min(t.batch.ObjectHorizon, t.meta.Epoch))
+}
+
+// moveSnapshotHorizon has the chores done that it passes, and reports whether it has moved.
+func (t *txn) moveSnapshotHorizon(do choreDoer) bool {
+	from := t.meta.SnapshotHorizon
 	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
-	wanted := t.pushes.oldestReuseEpoch(min(t.batch.SnapshotHorizon, m.Visible))
-	if horizon := t.reach(tableAtHorizon, m.SnapshotHorizon, wanted); horizon > m.SnapshotHorizon {
-		from := m.SnapshotHorizon
-		m.SnapshotHorizon = horizon
-		t.doChores(tableAtHorizon, from, horizon)
-		t.pushes.forget(horizon)
-		t.embargoes.ended = t.embargoes.endedAfter(horizon)
-		t.damage.healed = t.damage.healedAfter(horizon)
-		t.expireTokens()
+	wanted := t.pushes.oldestReuseEpoch(min(t.batch.SnapshotHorizon, t.meta.Visible))
+	horizon := t.reach(tableAtHorizon, from, wanted)
+	if horizon <= from {
+		return false
 	}
-	if t.since(3) {
-		t.moveMembershipHorizon()
-	}
-	if t.since(4) {
-		t.sweepRosters()
-		t.sweepLists()
-	}
+	t.meta.SnapshotHorizon = horizon
+	t.doChores(tableAtHorizon, from, horizon, do)
+	t.pushes.forget(horizon)
+	t.embargoes.ended = t.embargoes.endedAfter(horizon)
+	t.damage.healed = t.damage.healedAfter(horizon)
+	return true
+}
+
+// moveLogFloor drops the updates that every shard's checkpoints include.
+func (t *txn) moveLogFloor() {
+	m := t.meta
 	floor := m.SnapshotHorizon
 	for shard := range m.Cluster.Live().All() {
 		floor = min(floor, t.floors[shard])
@@ -39,14 +55,11 @@ func (t *txn) moveHorizons() {
 	}
 	floor = t.reach(tableUpdate, m.LogFloor, t.reach(tableAtFloor, m.LogFloor, floor))
 	if floor > m.LogFloor {
-		t.doChores(tableAtFloor, m.LogFloor, floor)
+		t.doChores(tableAtFloor, m.LogFloor, floor, t.doChore)
 		for k := range t.between(in(tableUpdate).epoch(m.LogFloor+1), in(tableUpdate).epoch(floor+1)) {
 			t.delete(k)
 		}
 		m.LogFloor = floor
-	}
-	if t.since(2) {
-		t.moveBundleHorizon()
 	}
 }
 
@@ -60,7 +73,7 @@ func (t *txn) moveMembershipHorizon() {
 	horizon := t.reach(tableAtMembershipHorizon, from, wanted)
 	if horizon > from {
 		t.meta.MembershipHorizon = horizon
-		t.doChores(tableAtMembershipHorizon, from, horizon)
+		t.doChores(tableAtMembershipHorizon, from, horizon, t.doChore)
 	}
 }
 
@@ -70,16 +83,11 @@ func (t *txn) moveMembershipHorizon() {
 const (
 	extraChores = 256
 	extraPushes = 64
-	// stepOfFormat2 is the limit for every table in an entry of format 2.
-	stepOfFormat2 = 8192
 )
 
-// maxStep returns about how many chores, pushes or updates of a table this entry may pass.
-func (t *txn) maxStep(table byte) int {
-	switch {
-	case !t.since(3):
-		return stepOfFormat2
-	case slices.Contains(choreTables, table):
+// stepByOwnWork is the usual maxStep.
+func (t *txn) stepByOwnWork(table byte) int {
+	if slices.Contains(choreTables, table) {
 		return int(t.chores) + extraChores
 	}
 	return len(t.update.Published) + extraPushes
@@ -88,7 +96,7 @@ func (t *txn) maxStep(table byte) int {
 // reach returns how far a horizon may move towards an epoch, given a table whose keys begin with epochs.
 // It passes whole entries, and at least one.
 func (t *txn) reach(table byte, from, wanted uint64) uint64 {
-	if !t.since(2) || wanted <= from {
+	if wanted <= from {
 		return wanted
 	}
 	left := t.maxStep(table)

@@ -11,17 +11,19 @@ import (
 // checkRoom refuses a change that needs an id when there is none left. repo is nil if the change creates it.
 // A push counts as a change that sets nothing.
 func (t *txn) checkRoom(repo *wire.Repo, c *wire.SetRepo) *api.Error {
-	noRepo := t.meta.LastRepo == math.MaxUint32
-	noOwner := t.meta.LastOwner >= access.MaxOwner && t.noneFree(tableFreeOwner)
-	noList := t.lacksListID()
+	noRepo, noOwner, noList := t.lacksRepoID(), t.lacksOwnerID(), t.lacksListID()
 	if !noRepo && !noOwner && !noList {
 		return nil
 	}
 	newOwner, newList := t.needsIDs(repo, c)
 	lacksID := noRepo && repo == nil || noOwner && newOwner || noList && newList
-	if t.since(4) && !lacksID {
+	if !lacksID {
 		return nil
 	}
+	return errNoIDs()
+}
+
+func errNoIDs() *api.Error {
 	return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
 }
 
@@ -36,6 +38,12 @@ func (t *txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 	owner := t.ownerID(OwnerOf(name))
 	_, listed := t.bytes(listHashKey(&wire.ReaderList{Owner: owner, Principals: readers}))
 	return owner == 0, !public && !listed
+}
+
+func (t *txn) lacksRepoID() bool { return t.meta.LastRepo == math.MaxUint32 }
+
+func (t *txn) lacksOwnerID() bool {
+	return t.meta.LastOwner >= access.MaxOwner && t.noneFree(tableFreeOwner)
 }
 
 func (t *txn) lacksListID() bool { return t.meta.LastList == access.MaxID && t.noneFree(tableFreeList) }

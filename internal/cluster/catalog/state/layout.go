@@ -49,9 +49,9 @@ func (t *txn) changeLayout() {
 func (t *txn) place() {
 	b := t.batch
 	for _, node := range b.Nodes {
-		// Only a Drain command changes that flag. Before format 4, a machine's new processes didn't take it over.
+		// Only a Drain command changes that flag. A machine's new processes take it over.
 		node.Draining = slices.ContainsFunc(t.layout.Nodes, func(known *wire.Node) bool {
-			return known.Draining && known.Machine == node.Machine && (t.since(4) || known.Name == node.Name)
+			return known.Draining && known.Machine == node.Machine
 		})
 		t.put(nodeKey(node.Name), node)
 	}

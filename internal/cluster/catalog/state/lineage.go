@@ -53,10 +53,10 @@ func (v *View) Continues(older *wire.Meta) bool {
 
 // Contains reports whether a state's last entry is one of this history, or one that a recovery saw in the archive and ended.
 func (v *View) Contains(older *wire.Meta) bool {
-	if older.Format < 2 {
-		return older.Epoch <= v.meta.Epoch // Its writers weren't recorded.
+	if leader := RecordedLeader(older); leader != "" {
+		return older.Epoch <= v.writerEnd(archive.WriterOf(leader))
 	}
-	return older.Epoch <= v.writerEnd(archive.WriterOf(older.Leader))
+	return older.Epoch <= v.meta.Epoch
 }
 
 // HasEntry reports whether this history is known to have an epoch's entry, by the leader that wrote it if that is given.
@@ -133,7 +133,7 @@ func (t *txn) checkHistory(cmd *wire.Command) *api.Error {
 // checkStore refuses a command whose objects, or whose finding that some are lost, may be another store's.
 func (t *txn) checkStore(cmd *wire.Command) *api.Error {
 	marker := t.meta.StoreMarker
-	if !t.since(4) || cmd.Store == nil || marker != nil && marker.Id == *cmd.Store {
+	if cmd.Store == nil || marker != nil && marker.Id == *cmd.Store {
 		return nil
 	}
 	return api.Errorf(wire.CodeOtherStore, "Find the log's marker in the store, and send it again.", "the command wasn't made with the cluster's store")
@@ -155,14 +155,12 @@ func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
 // recordLineage notes who wrote the entry and with which store, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
-	t.meta.Deaf = t.batch.Deaf && t.since(4)
-	t.meta.Ailing = t.batch.Ailing && t.since(4)
+	t.meta.Deaf = t.batch.Deaf
+	t.meta.Ailing = t.batch.Ailing
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
-	if t.since(4) {
-		t.update.Writer = archive.WriterOf(t.batch.Leader)
-		t.meta.Archived = cmp.Or(t.batch.Archived, t.meta.Archived)
-	}
-	if t.since(4) && t.batch.StoreMarker != nil {
+	t.update.Writer = archive.WriterOf(t.batch.Leader)
+	t.meta.Archived = cmp.Or(t.batch.Archived, t.meta.Archived)
+	if t.batch.StoreMarker != nil {
 		t.meta.StoreMarker = t.batch.StoreMarker
 	}
 	generation := t.batch.Generation
@@ -172,9 +170,7 @@ func (t *txn) recordLineage() {
 	for _, end := range generation.Superseded {
 		t.setWriterEnd(end.Writer, max(end.Epoch, t.writerEnd(end.Writer)))
 	}
-	if t.since(4) {
-		t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
-	}
+	t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
 	t.meta.Cluster.Generation, t.meta.LostEntry, t.meta.Archived = generation.Id, 0, ""
 	if generation.EndsTokens {
 		t.meta.TokensFrom = t.meta.Epoch

@@ -151,12 +151,9 @@ func pushKey(seq uint64) key { return in(tablePush).epoch(seq) }
 // accept is the point at which a push is durable: its objects were stored first,
 // and from here on they are held.
 func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
-	repo := t.Repo(c.Repo, now)
-	if c.Repo == 0 {
-		repo = t.repoNamed(c.Name)
-	}
+	repo := t.repoToPush(c)
 	// The rename may be one that was abandoned before this push began, and must not take it along.
-	if t.since(4) && t.repoID(c.Name) != repo.GetId() {
+	if t.repoID(c.Name) != repo.GetId() {
 		return errChangedMeanwhile(c.Name)
 	}
 	last := repo.GetAcknowledged()
@@ -169,26 +166,42 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 			return errChangedMeanwhile(c.Name)
 		}
 	}
-	if err := cmp.Or(CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
+	row, err := t.acknowledge(repo, c)
+	if err != nil {
 		return err
+	}
+	t.acceptWhileDamaged(row.Push, c.Replaces)
+	t.queuePush(row, last, result)
+	return nil
+}
+
+// repoToPush returns the repository that a push is for, or nil.
+func (v *View) repoToPush(c *wire.Accept) *wire.Repo {
+	if c.Repo == 0 {
+		return v.repoNamed(c.Name)
+	}
+	return v.Repo(c.Repo, now)
+}
+
+// acknowledge makes a push the last commit of a repository, which it creates if that is nil. It returns the push's row, or why it is refused.
+func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.Error) {
+	last := repo.GetAcknowledged()
+	if err := cmp.Or(CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
+		return nil, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
 	if err != nil || !t.meta.Cluster.Slicing().HasAll(touched) {
-		return api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
+		return nil, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
 	if repo == nil {
 		repo = t.create(c.Name)
 		t.setWord(repo, t.wordOf(repo))
 	}
-	if t.since(2) {
-		repo.Pushed = t.meta.Epoch
-		if t.since(3) {
-			unlinkOldSource(repo, c)
-		}
-		if last == nil && repo.Version == 0 || changesSource(repo, c) {
-			takeSource(repo, c)
-			repo.Version = t.version()
-		}
+	repo.Pushed = t.meta.Epoch
+	unlinkOldSource(repo, c)
+	if last == nil && repo.Version == 0 || changesSource(repo, c) {
+		takeSource(repo, c)
+		repo.Version = t.version()
 	}
 	touched.Or(t.shardsToKeep(repo, c))
 	c.Commit.Number = last.GetNumber() + 1
@@ -197,19 +210,23 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}
-	push.Refill = c.Commit.RefillOf != 0 // No entry before format 4 has one.
-	t.acceptWhileDamaged(push, c.Replaces)
+	push.Refill = c.Commit.RefillOf != 0
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
-	row.SharesHolds, row.AcceptedAgeUs = t.since(3), t.meta.AgeUs
+	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
+	return row, nil
+}
+
+// queuePush makes an acknowledged push pending, and holds its objects. last is the commit before it.
+func (t *txn) queuePush(row *wire.PushRow, last *wire.Commit, result *wire.Result) {
+	push := row.Push
 	t.put(pushKey(push.Seq), row)
 	t.pushes.add(&t.rows, t.meta.Cluster, row, t.when)
-	t.holdTree(repo.Id, unshared(row, last.GetTree(), c.Commit.Tree))
+	t.holdTree(push.Repo, unshared(row, last.GetTree(), row.Commit.Tree))
 	for _, bundle := range push.Bundles {
 		t.hold(bundleHold(bundle), &wire.Hold{Salt: bundle.Salt})
 	}
 	t.update.Accepted = append(t.update.Accepted, push)
-	result.Repo, result.PushNumber = repo.Id, c.Commit.Number
-	return nil
+	result.Repo, result.PushNumber = push.Repo, row.Commit.Number
 }
 
 // followsLast reports whether a push was resolved against the files of a repository's last commit, which
@@ -231,25 +248,23 @@ func isAcknowledged(repo *wire.Repo, commit *wire.Commit) bool {
 
 // acceptRepeat takes a push of the last acknowledged commit. It may change the source, and nothing else that a caller sees.
 func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
-	if t.since(4) {
-		if err := CheckSource(repo, c); err != nil {
-			return err
-		}
-		if changesSource(repo, c) {
-			unlinkOldSource(repo, c)
-			takeSource(repo, c)
-			repo.Version = t.version()
-			result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
-		}
-		// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers
-		// may have left before the repeat began, and lets through one that has gone round again since.
-		stamp := t.meta.Epoch
-		if askedAt != 0 {
-			stamp = askedAt + 1
-		}
-		repo.Pushed = max(repo.Pushed, stamp)
-		t.putRepo(repo)
+	if err := CheckSource(repo, c); err != nil {
+		return err
 	}
+	if changesSource(repo, c) {
+		unlinkOldSource(repo, c)
+		takeSource(repo, c)
+		repo.Version = t.version()
+		result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
+	}
+	// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers
+	// may have left before the repeat began, and lets through one that has gone round again since.
+	stamp := t.meta.Epoch
+	if askedAt != 0 {
+		stamp = askedAt + 1
+	}
+	repo.Pushed = max(repo.Pushed, stamp)
+	t.putRepo(repo)
 	result.Repo, result.PushNumber = repo.Id, repo.Acknowledged.Number
 	return nil
 }
@@ -298,11 +313,7 @@ func (t *txn) dropPending(repo *wire.Repo) {
 		t.releaseTree(repo.Id, unshared(push.PushRow, before, push.Commit.Tree))
 		before = push.Commit.Tree
 		t.settle(push)
-		if t.since(3) {
-			t.keepForLag(push) // Searches show the repository until its deletion is visible.
-		} else {
-			t.delete(pushKey(push.Push.Seq))
-		}
+		t.keepForLag(push) // Searches show the repository until its deletion is visible.
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -23,11 +22,8 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 		return nil, err
 	}
 	resp := &wire.ListReadableResponse{NamesAt: req.NamesAt}
-	if resp.NamesAt < max(1, v.meta.SnapshotHorizon, v.meta.GenerationStart) || resp.NamesAt > v.meta.Epoch {
+	if resp.NamesAt < v.oldestSnapshot() || resp.NamesAt > v.meta.Epoch {
 		resp.NamesAt = v.meta.Epoch
-	}
-	if from := v.meta.AudiencesFrom; !who.admin && (from == 0 || resp.NamesAt < from) {
-		return nil, api.Errorf(api.CodeUnavailable, "Try again in a few minutes.", "repositories are still being listed after an upgrade")
 	}
 	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))

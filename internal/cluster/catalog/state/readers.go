@@ -69,11 +69,7 @@ func (t *txn) unlist(k key) {
 	t.delete(k)
 	t.delete(listHashKey(list))
 	id := readID(k[1:])
-	if t.since(4) {
-		t.put(in(tableUnusedList).id(id), list)
-	} else {
-		t.dropList(id, list)
-	}
+	t.put(in(tableUnusedList).id(id), list)
 }
 
 // sweepLists drops some of the lists that have no use left. One entry can end the last use of
@@ -96,10 +92,8 @@ func (t *txn) sweepLists() {
 
 // dropList takes a list from its readers, and has its id freed.
 func (t *txn) dropList(id uint32, list *wire.ReaderList) {
-	if t.since(2) {
-		// A read that began before this entry may still use the list. It fails once the horizon has passed it.
-		t.later(tableAtHorizon, choreSet, in(tableFreeList).id(id))
-	}
+	// A read that began before this entry may still use the list. It fails once the horizon has passed it.
+	t.later(tableAtHorizon, choreSet, in(tableFreeList).id(id))
 	for _, principal := range list.Principals {
 		t.delete(in(tableListsOf).text(principal).id(id))
 		t.listEdits[principal] = append(t.listEdits[principal], listEdit{id, false})

@@ -41,9 +41,7 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
 		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles,
 	}
-	if v.meta.Format >= 4 {
-		resp.HeadWriter = archive.WriterOf(v.meta.Leader)
-	}
+	resp.HeadWriter = archive.WriterOf(v.meta.Leader)
 	if req.Writer != 0 {
 		resp.WriterEnd = v.writerEnd(req.Writer)
 	}

@@ -85,34 +85,53 @@ func (t *txn) create(name string) *wire.Repo {
 }
 
 func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
+	repo, err := t.repoToSet(c, required)
+	if err != nil {
+		return err
+	}
+	if addsReaders(repo, c) {
+		t.beginEmbargo(repo, t.meta.Epoch) // At another epoch the same list may have stood for other people.
+	}
+	repo.Version = t.version()
+	result.Version, result.Repo = repo.Version, repo.Id
+	if awaitsPushes(repo, c) {
+		result.PushNumber = t.awaitedPush(repo.Id)
+	}
+	// Clearing the source drops its links too, or the next one would keep them.
+	if c.UnlinkOldSource && c.Source != nil && *c.Source == "" && repo.Source != "" {
+		repo.WebUrl = ""
+	}
+	t.changeSettings(repo, c)
+	t.setWord(repo, t.wordOf(repo))
+	t.putRepo(repo)
+	return nil
+}
+
+// repoToSet returns the repository that a change is for, which it creates if need be, or why the change is refused.
+func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Repo, *api.Error) {
 	repo := t.repoNamed(c.Name)
 	if repo == nil && !c.Create {
-		return t.refuseAbsent(c.Name)
+		return nil, t.refuseAbsent(c.Name)
 	}
 	if err := checkPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
-		return err
+		return nil, err
 	}
 	if c.NewName != nil {
 		if holder := t.repoID(*c.NewName); holder != 0 && holder != repo.GetId() {
-			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
+			return nil, api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
 		}
 	}
 	if err := t.checkRoom(repo, c); err != nil {
-		return err
+		return nil, err
 	}
 	if repo == nil {
 		repo = t.create(c.Name)
 	}
-	if t.since(2) {
-		if addsReaders(repo, c) {
-			t.beginEmbargo(repo)
-		}
-		repo.Version = t.version()
-		result.Version, result.Repo = repo.Version, repo.Id
-		if awaitsPushes(repo, c) || !t.since(4) {
-			result.PushNumber = t.awaitedPush(repo.Id)
-		}
-	}
+	return repo, nil
+}
+
+// changeSettings gives a repository those that a command has. The caller saves it.
+func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.NewName != nil {
 		t.keepFormerName(repo, false)
 		t.setVersion(nameKey(repo.Name), nil)
@@ -128,19 +147,12 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	assign(&repo.Archived, c.Archived)
 	if c.UnlinkOldSource {
 		unlinkOldSource(repo, c)
-		// Clearing the source counts too, or the next one would keep the links.
-		if clears := c.Source != nil && *c.Source == "" && repo.Source != ""; clears && t.since(4) {
-			repo.WebUrl = ""
-		}
 	}
 	if c.Source != nil {
 		takeSource(repo, c)
 	}
 	assign(&repo.WebUrl, c.WebUrl)
-	t.setWord(repo, t.wordOf(repo))
-	t.putRepo(repo)
 	t.meta.LastChange = t.meta.Epoch
-	return nil
 }
 
 func assign[T any](field, value *T) {
@@ -174,34 +186,37 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 
 // wordOf works out a repository's Word, taking a use of its reader list.
 func (t *txn) wordOf(repo *wire.Repo) access.Word {
+	owner := t.useOwner(repo)
+	word := access.Public(owner, repo.Stars)
+	switch {
+	case !repo.Public:
+		word = access.Private(t.useList(owner, repo.Readers))
+	case t.awaitedPush(repo.Id) != 0 && !t.lacksListID():
+		word = access.Opening(t.useList(owner, openingReaders(repo.Id)))
+	}
+	return word.With(repo.Fork, repo.Archived)
+}
+
+// useOwner returns the id of a repository's owner, which gets one if it is new.
+func (t *txn) useOwner(repo *wire.Repo) uint32 {
 	ownerName := OwnerOf(repo.Name)
 	owner := t.ownerID(ownerName)
 	if owner == 0 {
 		owner = t.newID(tableFreeOwner, &t.meta.LastOwner)
 		t.set(in(tableOwner).text(ownerName), idBytes(owner))
 	}
-	word := access.Public(owner, repo.Stars)
-	switch {
-	case !repo.Public:
-		word = access.Private(t.useList(owner, repo.Readers))
-	case t.since(4) && t.awaitedPush(repo.Id) != 0 && !t.lacksListID():
-		word = access.Opening(t.useList(owner, openingReaders(repo.Id)))
-	}
-	if !t.since(2) {
-		word = word.InFormat1()
-	}
-	return word.With(repo.Fork, repo.Archived)
+	return owner
 }
 
 // forgetOwner is called for each row that is buried. If that was an owner's last name, no kept
 // epoch has a repository of that owner, and its row goes too. It gets a new id if it returns.
 func (t *txn) forgetOwner(buried key) {
-	if buried[0] != tableName || !t.since(2) {
+	if buried[0] != tableName {
 		return
 	}
 	owner, _, _ := strings.Cut(string(buried[1:]), "/")
 	if names := in(tableName).raw([]byte(owner + "/")); t.holdsOnly(names, names.end()) {
-		if id := t.ownerID(owner); id != 0 && t.since(4) {
+		if id := t.ownerID(owner); id != 0 {
 			// A read that began before this entry may still use the id. It fails once the horizon has passed it.
 			t.later(tableAtHorizon, choreSet, in(tableFreeOwner).id(id))
 		}
@@ -219,9 +234,7 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 		return
 	}
 	repo.Word = uint32(word)
-	if t.since(2) {
-		t.moveAudience(repo.Id, old, word)
-	}
+	t.moveAudience(repo.Id, old, word)
 	k := in(tableWord).id(repo.Id)
 	if word == 0 {
 		t.delete(k)

@@ -114,9 +114,6 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
 		result.Awaited = t.awaitedBy(c.Name)
 	}
-	if len(row.GetMembers()) > 0 {
-		t.listMembers(c.Name, nil)
-	}
 	t.endRoster(rosterOf(c.Name, row))
 	t.put(rosterKey(draftMark+id), &wire.Roster{Team: c.Name, From: t.meta.Epoch})
 	result.Version = t.putTeam(c.Name, id, int(draft.Size))

@@ -11,18 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A key starts with the letter of its table. docs/formats/log.md lists the values.
+// A key starts with the letter of its table. docs/formats/log.md lists the values. Old formats also used 'u' and 'd'.
 const (
 	tableMeta       = 'm'
 	tableRepo       = 'r' // versioned
 	tableName       = 'n' // versioned
-	tableUserTeams  = 'u' // versioned
 	tableAudience   = 'a' // versioned
 	tableHistory    = 'h'
 	tableFormerName = 'f'
 	tableMembership = 'M' // versioned
 	tableMember     = 'T'
-	tableDraft      = 'd'
 	tableRoster     = 'g'
 	tableSweep      = 'v'
 	tableFreeList   = 'F'

@@ -23,9 +23,6 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Format is the version of the entries that are written. Older ones are still read.
-const Format = 5
-
 var (
 	// ErrDamaged means that the database can't be trusted and must be restored.
 	ErrDamaged = errors.New("the catalog's database is damaged")
@@ -162,11 +159,8 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	if err := batch.UnmarshalVT(entry.Payload); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", entry.Epoch, err)
 	}
-	if batch.Format > Format {
-		return nil, fmt.Errorf("log entry %d has format %d: upgrade this catalog", entry.Epoch, batch.Format)
-	}
-	if batch.Format < max(1, s.Meta().Format) {
-		return nil, fmt.Errorf("%w: entry %d has format %d, which is older than that of the entry before", log.ErrDamaged, entry.Epoch, batch.Format)
+	if err := checkFormat(entry.Epoch, batch, s.Meta()); err != nil {
+		return nil, err
 	}
 	s.open.RLock()
 	defer s.open.RUnlock()
@@ -178,7 +172,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	}
 	t := s.begin(entry, batch, date(time.UnixMilli(batch.TimeMs)))
 	defer t.writes.Close()
-	results := t.run()
+	results := t.fold(s.db)
 	if t.err != nil || s.damaged.Load() {
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, t.err)

@@ -30,8 +30,10 @@ type history struct {
 	payloads [][]byte
 }
 
-func openAt(t testing.TB, dir string) *history {
-	s, err := Open(vfs.Default, dir)
+func openAt(t testing.TB, dir string) *history { return openOn(t, vfs.Default, dir) }
+
+func openOn(t testing.TB, fs vfs.FS, dir string) *history {
+	s, err := Open(fs, dir)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return &history{State: s, t: t}

@@ -9,8 +9,7 @@ import (
 )
 
 // A membership has a row under its user, which keeps its history, and one under its team's roster.
-// So a change costs only the members that it changes. Format 1 kept a list in each team's row
-// and in each user's instead. A team is moved out of those lists when it is next written.
+// So a change costs only the members that it changes.
 
 func teamKey(name string) key               { return in(tableTeam).text(name) }
 func membersOf(roster string) key           { return in(tableMember).text(roster) }
@@ -53,7 +52,6 @@ func (v *View) ListTeams(req *wire.ListTeamsRequest) *wire.ListTeamsResponse {
 
 // teams returns the principals of a user's teams at an epoch, and the newest epoch that changed them.
 func (v *View) teams(user string, epoch uint64) (teams []string, changed uint64) {
-	teams, changed = v.listedTeams(user, epoch)
 	prefix := in(tableMembership).text(user)
 	for k, stamped := range v.between(prefix, prefix.end()) {
 		roster := v.roster(withoutEnd(k[len(prefix):]))
@@ -67,6 +65,12 @@ func (v *View) teams(user string, epoch uint64) (teams []string, changed uint64)
 	return teams, changed
 }
 
+// teamsChanged returns the newest epoch that changed a user's teams.
+func (v *View) teamsChanged(user string) uint64 {
+	_, changed := v.teams(user, now)
+	return changed
+}
+
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
 // Without returns the names of one sorted list that another lacks.
@@ -77,42 +81,20 @@ func Without(names, others []string) []string {
 	})
 }
 
-func (t *txn) draftTeam(c *wire.DraftTeam) *api.Error {
-	if t.since(4) {
-		return t.draftRoster(c)
-	}
-	k := in(tableDraft).raw(c.Id)
-	t.put(k, c)
-	t.later(tableAtHorizon, choreDelete, k)
-	return nil
-}
-
 func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire.Result) *api.Error {
-	if !t.since(2) {
-		t.listMembers(c.Name, sortedSet(c.Members))
-		return nil
-	}
 	row := t.teamRow(c.Name)
 	if err := checkPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()); err != nil {
 		return err
 	}
-	if t.since(4) && (c.Roster != "" || row.GetSize() > MembersAtOnce) {
+	if c.Roster != "" || row.GetSize() > MembersAtOnce {
 		return t.switchRoster(c, result)
 	}
-	members := c.Members
-	for _, id := range c.Drafts {
-		draft := &wire.DraftTeam{}
-		if !t.get(in(tableDraft).raw(id), draft) {
-			return errStale("change")
-		}
-		members = append(members, draft.Members...)
-	}
-	members = sortedSet(members)
+	members := sortedSet(c.Members)
 	before := t.Team(c.Name).GetMembers()
 	joining, leaving := Without(members, before), Without(before, members)
 	// One that changes nothing may be the retry of one that added members.
 	if len(joining) > 0 || len(leaving) == 0 && len(members) > 0 {
-		t.holdBack(c.Name, joining, result)
+		t.holdBack(c.Name, joining, t.teamsChanged, result)
 	}
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil
@@ -126,11 +108,11 @@ func (t *txn) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, result
 	isMember := func(user string) bool { return t.isMember(c.Name, row, user) }
 	joining := slices.DeleteFunc(sortedSet(c.Add), isMember)
 	leaving := slices.DeleteFunc(sortedSet(c.Remove), func(user string) bool { return !isMember(user) })
-	if err := CheckTeamSize(int(row.GetSize()) + len(row.GetMembers()) + len(joining) - len(leaving)); err != nil {
+	if err := CheckTeamSize(int(row.GetSize()) + len(joining) - len(leaving)); err != nil {
 		return err
 	}
 	if len(c.Add) > 0 {
-		t.holdBack(c.Name, joining, result)
+		t.holdBack(c.Name, joining, t.teamsChanged, result)
 	}
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil
@@ -146,20 +128,14 @@ func CheckTeamSize(members int) *api.Error {
 
 // isMember takes the team's row, which may be nil.
 func (v *View) isMember(team string, row *wire.SetTeam, user string) bool {
-	_, listed := slices.BinarySearch(row.GetMembers(), user)
 	_, hasRow := v.bytes(membersOf(rosterOf(team, row)).text(user))
-	return listed || hasRow
+	return hasRow
 }
 
 // moveMembers adds users who aren't members, removes some who are, and returns the team's new version.
 func (t *txn) moveMembers(team string, joining, leaving []string) uint64 {
 	row := t.teamRow(team)
-	size := len(row.GetMembers()) + int(row.GetSize()) + len(joining) - len(leaving)
-	if listed := row.GetMembers(); len(listed) > 0 {
-		t.listMembers(team, nil)
-		joining = append(joining, Without(listed, leaving)...)
-		leaving = nil
-	}
+	size := int(row.GetSize()) + len(joining) - len(leaving)
 	roster := rosterOf(team, row)
 	for _, user := range joining {
 		t.set(membersOf(roster).text(user), nil)
@@ -177,35 +153,4 @@ func (t *txn) putTeam(team, draftID string, size int) uint64 {
 	t.put(teamKey(team), &wire.SetTeam{Version: t.version(), Size: uint32(size), Roster: draftID})
 	t.meta.LastChange = t.meta.Epoch
 	return t.version()
-}
-
-// listMembers sets a team's members in the lists of format 1.
-func (t *txn) listMembers(name string, members []string) {
-	principal, before := "team:"+name, t.teamRow(name).GetMembers()
-	setTeams := func(user string, teams []string) {
-		t.setVersion(in(tableUserTeams).text(user), t.encode(&wire.Readers{Principals: teams}))
-	}
-	for _, user := range Without(before, members) {
-		teams, _ := t.listedTeams(user, now)
-		setTeams(user, slices.DeleteFunc(teams, func(p string) bool { return p == principal }))
-	}
-	for _, user := range Without(members, before) {
-		teams, _ := t.listedTeams(user, now)
-		setTeams(user, append(teams, principal))
-	}
-	if len(members) == 0 {
-		t.delete(teamKey(name))
-	} else {
-		t.put(teamKey(name), &wire.SetTeam{Members: members})
-	}
-	t.meta.LastChange = t.meta.Epoch
-}
-
-// listedTeams is teams, for a user's list of format 1.
-func (v *View) listedTeams(user string, epoch uint64) (teams []string, changed uint64) {
-	k := in(tableUserTeams).text(user)
-	stamped, _ := v.bytes(k)
-	list := &wire.Readers{}
-	v.decode(v.version(k, stamped, epoch), list)
-	return list.Principals, writtenAt(stamped)
 }

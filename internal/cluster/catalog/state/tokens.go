@@ -26,9 +26,7 @@ func tokenKeys(token *wire.AddToken) []key {
 }
 
 func (t *txn) addToken(token *wire.AddToken) {
-	if t.since(2) {
-		token.Epoch = t.meta.Epoch
-	}
+	token.Epoch = t.meta.Epoch
 	if token.LifeMs > 0 {
 		token.SpentMs = logTime(t.meta) + token.LifeMs
 	}
@@ -58,7 +56,7 @@ func (t *txn) dropToken(hash []byte) {
 func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64, result *wire.Result) {
 	end := func(hash []byte) {
 		token := t.liveToken(hash, time.UnixMilli(t.batch.TimeMs))
-		if token != nil && !isSession(token) && t.since(4) {
+		if token != nil && !isSession(token) {
 			result.TokensEnded++
 		}
 		t.dropToken(hash)
@@ -77,20 +75,14 @@ func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64, result *wire.Re
 }
 
 // maxExpired keeps an entry to a few milliseconds when many tokens expire together.
-const (
-	maxExpired          = 100
-	maxExpiredInFormat2 = 1000
-)
+const maxExpired = 100
 
-func (t *txn) expireTokens() {
-	before := max(0, t.surelyPassed()-tokenGrace.Milliseconds())
-	limit := maxExpired
-	if !t.since(3) {
-		limit = maxExpiredInFormat2
-	}
+// expireTokens drops up to limit of the tokens that had long expired at a time.
+func (t *txn) expireTokens(atMs int64, limit int) {
+	before := max(0, atMs-tokenGrace.Milliseconds())
 	expired := 0
 	for _, hash := range t.between(in(tableExpiry), in(tableExpiry).epoch(uint64(before))) {
-		if expired == limit && t.since(2) {
+		if expired == limit {
 			return
 		}
 		expired++

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -15,9 +16,11 @@ import (
 // txn applies one entry. It reads its own writes, which no other reader sees until it ends.
 type txn struct {
 	View
-	pushes    *pushes
-	floors    map[uint32]uint64
-	writes    *pebble.Batch
+	pushes *pushes
+	floors map[uint32]uint64
+	writes *pebble.Batch
+	// unread, if not nil, holds writes that the entry won't read back. Any other write of the same row overrides one.
+	unread    *pebble.Batch
 	batch     *wire.Batch
 	when      time.Time
 	update    *wire.Update
@@ -27,17 +30,17 @@ type txn struct {
 	// chores counts the entry's chores. queued holds those that are yet to be stored, by table.
 	chores uint32
 	queued map[byte][]byte
+	// maxStep returns about how many chores, pushes or updates of a table this entry may pass.
+	maxStep func(table byte) int
 	// listRowsAdded counts the entry's new reader lists and their readers.
 	listRowsAdded int
 	// serial counts the commands before the one that is running.
 	serial int
+	// firstPlace is the place of the entry's first command, within a version.
+	firstPlace uint64
 	// before is the position and counters that the entry found.
 	before *wire.Meta
 }
-
-// since reports whether the entry has this format or a later one. An older entry must fold
-// as it did when it was written, or a replica that replays it would differ from one that doesn't.
-func (t *txn) since(format uint32) bool { return t.batch.Format >= format }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m := s.newest.Load().moment
@@ -47,10 +50,10 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
 	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()
-	return &txn{
+	t := &txn{
 		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists, mirrors: s.mirrors},
 		queued: map[byte][]byte{},
-		before: before,
+		before: before, firstPlace: firstPlace(shortHash(m.meta)),
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
 			Epoch:  entry.Epoch,
@@ -58,72 +61,88 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 			Parent: binary.BigEndian.Uint64(entry.Parent[:]),
 		},
 	}
+	t.maxStep = t.stepByOwnWork
+	return t
 }
 
+// run applies the entry, and returns the results of its commands.
 func (t *txn) run() map[string]*wire.Result {
+	t.found()
+	t.extendTrail()
+	t.recordLineage()
+	t.advanceClock()
+	results := t.runCommands(t.judge)
+	t.recordProgress()
+	t.place()
+	t.storeChores()
+	t.moveHorizons()
+	t.finish()
+	return results
+}
+
+// found begins the cluster, if this is its first entry.
+func (t *txn) found() {
 	if t.meta.Epoch == 1 {
 		t.meta.Cluster, t.meta.Visible = t.batch.Cluster, 1
 		t.changeLayout()
 	}
-	results := make(map[string]*wire.Result, len(t.batch.Commands))
-	if t.since(2) {
-		t.extendTrail()
-		t.recordLineage()
-		t.listOlderRepos()
-		t.beginClasses()
-	}
-	if t.since(4) {
-		t.advanceClock()
-	}
-	for i, cmd := range t.batch.Commands {
-		t.serial = i
-		results[string(cmd.Id)] = t.once(cmd)
-	}
+}
+
+// recordProgress takes the leader's findings on how far the shards have got.
+func (t *txn) recordProgress() {
 	t.losePushes()
 	t.loseShards()
 	for _, seq := range t.batch.Publish {
 		t.publish(seq)
 	}
-	t.place()
 	t.meta.Visible = max(t.meta.Visible, min(t.batch.Visible, t.meta.Epoch))
-	t.storeChores()
-	t.moveHorizons()
-	t.storeChores()
+}
 
+// finish writes the rows that sum the entry up.
+func (t *txn) finish() {
+	t.storeChores()
 	t.update.Visible, t.update.SnapshotHorizon, t.update.MapEpoch = t.meta.Visible, t.meta.SnapshotHorizon, t.meta.MapEpoch
 	if len(t.update.Access)+len(t.update.Published) > 0 {
 		t.meta.LastChange = t.meta.Epoch
 	}
 	t.put(in(tableUpdate).epoch(t.meta.Epoch), t.update)
 	t.put(metaKey, t.meta)
+}
+
+// runCommands has each command judged, unless it is a retry of one that already was.
+func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) map[string]*wire.Result {
+	results := make(map[string]*wire.Result, len(t.batch.Commands))
+	for i, cmd := range t.batch.Commands {
+		t.serial = i
+		result := &wire.Result{Epoch: t.meta.Epoch}
+		results[string(cmd.Id)] = result
+		k := in(tableResult).raw(cmd.Id)
+		if t.get(k, result) {
+			continue
+		}
+		if err := judge(cmd, result); err != nil {
+			result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
+		}
+		t.put(k, result)
+		t.later(tableAtHorizon, choreDelete, k)
+	}
 	return results
 }
 
-// once runs a command, unless this is a retry of one that already ran.
-func (t *txn) once(cmd *wire.Command) *wire.Result {
-	result := &wire.Result{Epoch: t.meta.Epoch}
-	k := in(tableResult).raw(cmd.Id)
-	if t.get(k, result) {
-		return result
+// judge drops a command, refuses it or runs it.
+func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
+	result.Overtaken = t.overtaken(cmd)
+	if result.Overtaken {
+		return nil
 	}
-	if t.overtaken(cmd) {
-		result.Overtaken = true
-	} else if err := t.command(cmd, result); err != nil {
-		result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
+	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd)); err != nil {
+		return err
 	}
-	t.put(k, result)
-	t.later(tableAtHorizon, choreDelete, k)
-	return result
+	return t.command(cmd, result)
 }
 
 // command runs cmd. Each kind checks all that it needs before it writes anything.
 func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
-	if refusal := t.checkHistory(cmd); refusal != nil {
-		return refusal
-	}
-	if err := t.checkToken(cmd); err != nil {
-		return err
-	}
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetRepo:
 		return t.setRepo(kind.SetRepo, cmd.Precondition, result)
@@ -134,7 +153,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_ChangeTeam:
 		return t.changeTeam(kind.ChangeTeam, cmd.Precondition, result)
 	case *wire.Command_DraftTeam:
-		return t.draftTeam(kind.DraftTeam)
+		return t.draftRoster(kind.DraftTeam)
 	case *wire.Command_AddToken:
 		t.addToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
@@ -171,7 +190,7 @@ func (t *txn) setVersion(k key, value []byte) {
 	switch {
 	case exists && binary.BigEndian.Uint64(old) < t.meta.Epoch:
 		t.keepPast(k, old[stampLen:])
-	case !exists && t.since(2):
+	case !exists:
 		// Without this, the row's first value would seem to have held at every earlier epoch too.
 		t.keepPast(k, nil)
 	}
@@ -190,7 +209,7 @@ func (t *txn) keepPast(k key, value []byte) {
 
 // historyChores returns the table whose horizon ends a versioned row's history.
 func (t *txn) historyChores(k key) byte {
-	if t.since(3) && (k[0] == tableMembership || k[0] == tableUserTeams) {
+	if k[0] == tableMembership {
 		return tableAtMembershipHorizon
 	}
 	return tableAtHorizon

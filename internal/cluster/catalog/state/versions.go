@@ -18,13 +18,9 @@ const (
 	mostPlaces = 1 << 10
 )
 
-func (t *txn) version() uint64 {
-	place := uint64(t.serial)
-	if t.since(4) {
-		place += t.update.Hash % (1<<placeBits - mostPlaces)
-	}
-	return t.meta.Epoch<<placeBits | place
-}
+func firstPlace(hash uint64) uint64 { return hash % (1<<placeBits - mostPlaces) }
+
+func (t *txn) version() uint64 { return t.meta.Epoch<<placeBits | (t.firstPlace + uint64(t.serial)) }
 
 func epochOf(version uint64) uint64 { return version >> placeBits }
 
@@ -68,9 +64,6 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
 		c := kind.Accept
-		if !t.since(4) {
-			return c.Repo == 0 && t.repoID(c.Name) == 0 && t.nameChanged(c.Name, since)
-		}
 		return t.wouldChange(c) && t.writtenAfter(c.Name, since, true)
 	}
 	return false
@@ -91,7 +84,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 		return false
 	}
 	moves := c.NewName != nil || c.Source != nil && (*c.Source != repo.Source || changesSource(repo, c))
-	return addsReaders(repo, c) || moves && t.since(4)
+	return addsReaders(repo, c) || moves
 }
 
 // wouldChange is false for a push that can only be refused or taken as a repeat. That needn't go
@@ -106,9 +99,11 @@ func (t *txn) wouldChange(c *wire.Accept) bool {
 
 // refuseAbsent answers a write to a name that no repository has. It stamps the name, so that no earlier write creates it afterwards.
 func (t *txn) refuseAbsent(name string) *api.Error {
-	if t.since(4) {
-		t.setVersion(nameKey(name), nil)
-	}
+	t.setVersion(nameKey(name), nil)
+	return errAbsent(name)
+}
+
+func errAbsent(name string) *api.Error {
 	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
 }
 

@@ -28,7 +28,7 @@ var errHole = errors.New("some of the entries that it has applied are missing fr
 func trailKey(epoch uint64) key { return in(tableTrail).epoch(epoch) }
 
 func (t *txn) extendTrail() {
-	if t.before.Format < 2 {
+	if !hasTrail(t.before) {
 		t.set(trailStart, nil)
 	} else {
 		t.delete(trailKey(t.before.Epoch))
@@ -43,9 +43,9 @@ func (r *rows) proveWhole() (*wire.Meta, error) {
 	switch found := r.get(metaKey, meta); {
 	case !found:
 		whole = r.holdsOnly(nil, nil)
-	case meta.Format > Format:
+	case isTooNew(meta.Format):
 		return nil, fmt.Errorf("the catalog's database has format %d: upgrade this catalog", meta.Format)
-	case meta.Format == 1:
+	case !hasTrail(meta):
 		whole = r.holdsUpdates(meta) && r.holdsOnly(in(tableTrail), in(tableTrail).end())
 	default:
 		whole = r.holdsOnly(in(tableTrail), in(tableTrail).end(), trailStart, trailKey(meta.Epoch))
@@ -65,19 +65,6 @@ func (r *rows) holdsOnly(from, to key, want ...key) bool {
 		want = want[1:]
 	}
 	return len(want) == 0
-}
-
-// holdsUpdates is the proof for format 1, which has no trail. Its entries each
-// wrote an update, and deleted those that the log floor had passed.
-func (r *rows) holdsUpdates(meta *wire.Meta) bool {
-	next := meta.LogFloor + 1
-	for k := range r.between(in(tableUpdate), in(tableUpdate).end()) {
-		if !bytes.Equal(k, in(tableUpdate).epoch(next)) {
-			return false
-		}
-		next++
-	}
-	return next == meta.Epoch+1
 }
 
 // notDamage lists the errors that tell of the machine, and not of the database's files.

@@ -39,6 +39,9 @@ func (t *txn) encode(m message) []byte {
 func (t *txn) commit(db *pebble.DB) error {
 	sorted := db.NewBatchWithSize(t.writes.Len())
 	defer sorted.Close()
+	if t.unread != nil {
+		t.check(sorted.Apply(t.unread, nil))
+	}
 	maps.DeleteFunc(t.known, func(_ string, row knownRow) bool { return !row.written })
 	for _, k := range slices.Sorted(maps.Keys(t.known)) {
 		if t.known[k].exists {

@@ -1,0 +1,137 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Format is the version of the entries that are written.
+//
+// This file is the boundary to older ones. Only it and the files named legacy*.go know that there are any.
+//
+// A catalog may be given an old database at any position, and old entries after it. Those were answered long
+// ago, and shard processes hold the ids that they gave out. So they must fold exactly as they did, which
+// type legacy does. The rows stay in their old form meanwhile, and no search reads them: see IsCurrent.
+//
+// The first entry of today's format converts the rows. It is the log that says when, and not the opening of a
+// database, for three reasons. All replicas convert the same rows, wherever each had stopped. The conversion is
+// one write with that entry, so a crash leaves all of it or none. And a recovery or backup can read an old disk without changing it.
+//
+// Within a format, a new rule must depend on a new field or command, so that entries which lack it fold as before.
+const Format = 5
+
+// IsCurrent reports whether a state has been converted, so that requests may be answered from it.
+func IsCurrent(meta *wire.Meta) bool { return meta.Format == Format }
+
+// RecordedLeader returns who wrote a state's last entry, or "" if later states have no record of that.
+func RecordedLeader(meta *wire.Meta) string {
+	if meta.Format < 2 {
+		return ""
+	}
+	return meta.Leader
+}
+
+func hasTrail(meta *wire.Meta) bool { return meta.Format >= 2 }
+
+func isTooNew(format uint32) bool { return format > Format }
+
+// checkFormat refuses an entry that can't follow a state.
+func checkFormat(epoch uint64, batch *wire.Batch, before *wire.Meta) error {
+	if isTooNew(batch.Format) {
+		return fmt.Errorf("log entry %d has format %d: upgrade this catalog", epoch, batch.Format)
+	}
+	if batch.Format < max(1, before.Format) {
+		return fmt.Errorf("%w: entry %d has format %d, which is older than that of the entry before", log.ErrDamaged, epoch, batch.Format)
+	}
+	return nil
+}
+
+// fold applies an entry of any format. stored has the rows as the entry found them.
+func (t *txn) fold(stored pebble.Reader) map[string]*wire.Result {
+	if !IsCurrent(t.meta) {
+		return legacy{txn: t, stored: stored}.run()
+	}
+	if !IsCurrent(t.before) {
+		t.convert()
+	}
+	// Each change of a word goes to every shard process, so this part is spread over many entries.
+	if t.meta.ClassesFrom == 0 {
+		done := t.refinePopularity()
+		if done {
+			t.meta.ClassesFrom = t.meta.Epoch
+		}
+	}
+	return t.run()
+}
+
+// convert gives the rows today's form. It converts no history, so earlier snapshots end.
+func (t *txn) convert() {
+	t.meta.FormatStart, t.meta.Visible = t.meta.Epoch, t.meta.Epoch
+	if t.meta.AudiencesFrom == 0 {
+		t.convertAudiences()
+	}
+	t.convertTeams()
+}
+
+// alwaysSet is the value of a versioned row that has been set at every epoch.
+var alwaysSet = key{}.epoch(0).raw([]byte{1})
+
+// convertAudiences lists the rest of format 1's repositories by audience. They may be many millions.
+func (t *txn) convertAudiences() {
+	t.unread = new(pebble.Batch)
+	for k, value := range t.between(in(tableWord).id(t.meta.AudiencesThrough).end(), in(tableWord).end()) {
+		word := t.opened(access.Word(readID(value)))
+		t.check(t.unread.Set(audienceKey(word).raw(k[1:]), alwaysSet, nil))
+	}
+}
+
+// convertTeams gives a row to each membership that is still in the lists of format 1.
+func (t *txn) convertTeams() {
+	if t.isEmpty(tableUserTeams) {
+		return
+	}
+	for k, value := range t.under(in(tableTeam)) {
+		team, row := withoutEnd(k), &wire.SetTeam{}
+		t.decode(value, row)
+		if len(row.Members) == 0 {
+			continue
+		}
+		for _, user := range row.Members {
+			t.set(membersOf(team).text(user), nil)
+			t.set(membershipKey(user, team), alwaysSet)
+		}
+		t.put(teamKey(team), &wire.SetTeam{Size: uint32(len(row.Members))})
+	}
+	for user := range t.under(in(tableUserTeams)) {
+		t.delete(in(tableUserTeams).raw(user))
+	}
+}
+
+// convertedPerEntry is how many of format 1's repositories one entry looks at, in a few milliseconds.
+const convertedPerEntry = 4096
+
+// refinePopularity goes on giving the repositories of format 1 today's steps of popularity, and reports whether all have them.
+func (t *txn) refinePopularity() (done bool) {
+	for range convertedPerEntry {
+		if t.meta.PopularityThrough == t.meta.LastRepo {
+			return true
+		}
+		t.meta.PopularityThrough++
+		repo := t.Repo(t.meta.PopularityThrough, now)
+		old := access.Word(repo.GetWord())
+		if !old.IsPublic() {
+			continue
+		}
+		if word := access.Public(old.PublicOwner(), repo.Stars).With(repo.Fork, repo.Archived); word != old {
+			t.setWord(repo, word)
+			t.putRepo(repo)
+			t.meta.LastChange = t.meta.Epoch
+		}
+	}
+	return false
+}

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
+)
+
+// readableByRows works out what a user may read from the rows of repositories and teams, which every format has.
+func (h *history) readableByRows(user string) (names []string) {
+	h.view(func(v *View) {
+		admits := func(principal string) bool {
+			team, _ := strings.CutPrefix(principal, "team:")
+			return principal == "user:"+user || slices.Contains(v.Team(team).GetMembers(), user)
+		}
+		for id := range v.meta.LastRepo + 1 {
+			if repo := v.Repo(id, now); repo.GetPublic() || slices.ContainsFunc(repo.GetReaders(), admits) {
+				names = append(names, repo.Name)
+			}
+		}
+	})
+	return names
+}
+
+// readableByAudience finds the same as an org: search does.
+func (h *history) readableByAudience(user string, owners ...string) (names []string) {
+	h.view(func(v *View) {
+		for _, owner := range owners {
+			ids, ok := v.newScope(caller{user: user}, v.meta.Visible, v.meta.Visible).ownerRepos(owner, math.MaxInt)
+			require.True(h.t, ok)
+			for _, id := range ids {
+				names = append(names, v.Repo(id, now).Name)
+			}
+		}
+	})
+	return names
+}
+
+func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
+	seeds := 16
+	if tier.Stress() {
+		seeds = 200
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			o := newOldLog(t, seed)
+			o.floods = false
+			for format := range uint32(4) {
+				o.format = format + 1
+				for range 60 >> (2 * format) {
+					o.writeEntry()
+				}
+			}
+			want := map[string][]string{}
+			for _, user := range []string{"", "ann", "bob", "cy", "di"} {
+				want[user] = o.readableByRows(user)
+			}
+			before := o.Meta()
+			require.False(t, IsCurrent(before))
+			require.True(t, IsCurrent(o.upgraded().Meta()))
+			for user, names := range want {
+				require.ElementsMatch(t, names, o.readableByAudience(user, "a", "b", "c"), user)
+			}
+			o.view(func(v *View) {
+				require.True(t, v.isEmpty(tableUserTeams))
+				_, err := v.snapshot(before.Visible)
+				require.True(t, api.HasCode(err, api.CodeSnapshotExpired))
+			})
+		})
+	}
+}
+
+// fillInFormat1 makes public repositories whose popularity was too coarse, and a private one of a team.
+func (h *history) fillInFormat1(repos int) {
+	commands := []*wire.Command{setTeam("t", "u"), setReaders("o/private", "team:t")}
+	for i := range repos {
+		set := &wire.SetRepo{Name: fmt.Sprint("o/", i), Create: true, Public: new(true), Stars: new(uint32(50))}
+		commands = append(commands, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
+	}
+	for i, cmd := range commands {
+		cmd.Id = fmt.Append(nil, "old", i)
+	}
+	for some := range slices.Chunk(commands, 1000) {
+		h.apply(h.Position().Next(encoded(&wire.Batch{Format: 1, Cluster: &wire.Cluster{Id: "example", Shards: 1}, Commands: some})))
+	}
+}
+
+func TestAPowerCutInTheConversionLosesNothing(t *testing.T) {
+	const repos = convertedPerEntry + 1
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	h := openOn(t, fs, "db")
+	h.fillInFormat1(repos)
+	require.NoError(t, h.Sync())
+	// The entry that converts has commands of its own.
+	h.write(&wire.Batch{}, setReaders("o/private", "team:t", "user:v"))
+	h.write(&wire.Batch{})
+	require.Len(t, h.readableByAudience("u", "o"), repos+1)
+	require.EqualValues(t, access.Public(1, 50), h.repo(fmt.Sprint("o/", repos-1)).Word)
+
+	want := h.dump()
+	for _, percent := range []int{0, 90, 100} {
+		left := openOn(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), "db")
+		for _, later := range h.payloads[left.Meta().Epoch:] {
+			left.replay(later)
+		}
+		require.True(t, slices.Equal(want, left.dump()), "with %d%% of the unsynced blocks", percent)
+	}
+}
+
+func BenchmarkConversion(b *testing.B) {
+	const repos = 200_000
+	h := openAt(b, b.TempDir())
+	h.fillInFormat1(repos)
+	require.NoError(b, h.db.Flush())
+	var t *txn
+	for b.Loop() {
+		t = h.State.begin(h.Position().Next(nil), &wire.Batch{Format: Format}, dawn)
+		t.convert()
+		require.NoError(b, t.writes.Close())
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/repos, "ns/repo")
+	b.ReportMetric(float64(t.unread.Len())/repos, "bytes/repo")
+}
