@@ -251,3 +251,15 @@ func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *t
 		}
 	})
 }
+
+func TestAnEarlierStateThatLacksAnObjectIsNotNamed(t *testing.T) {
+	runLosing(t, func(t *testing.T, c *losingCluster) {
+		c.backUpKeeping()
+		lastGood := c.part
+		c.part = c.checkpointShard(c.checkpointShard(lastGood))
+		c.lose("o/a")
+		c.backUpKeeping(0)
+		require.NoError(t, c.backup.Delete(t.Context(), lastGood))
+		c.backUpKeeping()
+	})
+}

@@ -206,12 +206,15 @@ func (h *storeHistory) backUpOwnStore() {
 
 // backUpOverlapped stalls a run at one of its writes while the cluster and another run go on. Then the first goes on, or dies after that write.
 func (h *storeHistory) backUpOverlapped() {
-	atMark, dies := h.oneIn(2), h.oneIn(3)
+	atMark, dies := !h.oneIn(3), h.oneIn(3)
 	h.t.Log("a backup that stalls; at its mark:", atMark, "and dies:", dies)
 	h.backUpOwnStore()
 	h.checkpoint()
 	var left atomic.Int32
-	left.Store(1 + h.random.Int32N(2))
+	left.Store(1)
+	if h.oneIn(4) {
+		left.Store(2)
+	}
 	stalled, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	slow := hookedStore{h.backup, func(kind string) error {
 		if atMark && !storesMark(kind) {
