@@ -120,6 +120,8 @@ type docBlocks struct {
 
 func (d *docBlocks) most() int { return d.blocks }
 
+func (d *docBlocks) measure() {}
+
 func (d *docBlocks) appendRange(dst []uint32, from, to uint32) []uint32 {
 	start := len(dst)
 	if d.bitmap != nil {
