@@ -2,11 +2,13 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -36,4 +38,28 @@ func TestCachedListsAreTriedBeforeRarerOnesOnDisk(t *testing.T) {
 	blocks, reads = search(planner.And, "aaa", "___")
 	require.Equal(t, 1, blocks)
 	require.EqualValues(t, 1, reads)
+}
+
+// No code that the shares come from has the first word, and some has the second. Here it is the other way round.
+func TestAWrongShareCostsASampleAndNoWalk(t *testing.T) {
+	const docs = 20_000
+	texts := slices.Repeat([][]byte{[]byte("qzj\n")}, docs)
+	texts[docs/2] = []byte("qzj mux\n")
+	s := write(t, docsOf(texts))
+	sight := s.NewSight(DocRange{End: docs})
+	for doc := range uint32(docs) {
+		sight.Add(s.Extent(doc))
+	}
+	work := 0
+	scratch := &Scratch{Spend: func(ns int) bool { work += ns; return true }}
+	both := Both(Compile(literal("qzj"), false), Compile(literal("mux"), false))
+	found := s.Seeing(scratch, &sight).Candidates(both)
+	require.Equal(t, 1, found.Estimate())
+	require.Equal(t, "qzj mux\n", string(s.AppendText(nil, found.Seek(0))))
+	require.Less(t, work, docs*costOfDecode/10)
+}
+
+func TestEverySlotHasAShare(t *testing.T) {
+	require.Len(t, sharesInText, grams.Slots)
+	require.Len(t, sharesInPaths, grams.Slots)
 }

@@ -26,19 +26,21 @@ import (
 type secret struct {
 	// word is in its files' text, definitions and paths.
 	word, extension string
-	repo, list      uint32
+	// usual is in its text too. Most code has it, so its lists are asked last.
+	usual      string
+	repo, list uint32
 }
 
 // The queries of guesses are right about the first of these, and wrong about the second.
 var (
-	guessed   = secret{word: "qzrwyxtsvuzqwrxyvtusqwzr", extension: "rs", repo: 3, list: 8}
-	unguessed = secret{word: "xqtzsyurwvxtqysuzvwrxsqy", extension: "py", repo: 4, list: 9}
+	guessed   = secret{word: "qzrwyxtsvuzqwrxyvtusqwzr", extension: "rs", usual: "struct", repo: 3, list: 8}
+	unguessed = secret{word: "xqtzsyurwvxtqysuzvwrxsqy", extension: "py", usual: "return", repo: 4, list: 9}
 )
 
 func (s secret) files() map[string]string {
 	return map[string]string{
 		s.word + "/a.go":   fmt.Sprintf("package common\nfunc %[1]s() {}\n// %[1]s 1\n// %[1]s\n", s.word),
-		"b." + s.word:      "common\n",
+		"b." + s.word:      "common\n" + s.usual,
 		"c." + s.extension: "// common abaa\n",
 	}
 }
@@ -74,6 +76,7 @@ func guesses() map[string]string {
 		"one symbol":              "symbol:" + guessed.word,
 		"symbols":                 anyOf("symbol:/%s/", parts),
 		"before common words":     "content:" + guessed.word + " " + anyOf("content:%s", common),
+		"after rarer words":       anyOf("/%s.*"+guessed.usual+"/", common),
 		"a negation":              "content:common NOT " + guessed.word + " path:d7/",
 		"words in a scope":        "repo:o/2 " + anyOf("%s", parts),
 		"paths":                   gated(anyOf("path:%s", parts)),
@@ -359,7 +362,7 @@ func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
 	other := guessed // Everyone may know of the repository itself.
-	other.word, other.extension = unguessed.word, unguessed.extension
+	other.word, other.extension, other.usual = unguessed.word, unguessed.extension, unguessed.usual
 	right, wrong := largeAndOpening(t, guessed), largeAndOpening(t, other)
 	opened := right.epoch()
 	before := func(w *world, source string) *wire.View { return view(source, opened-1, w.epoch()) }
@@ -553,4 +556,18 @@ func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
 		return run.Disk.Hits + run.Disk.Reads
 	}
 	require.Equal(t, readsBeside(unguessed), readsBeside(guessed))
+}
+
+func TestNoQueryMultipliesTheReadsOfAListThatOnlyAPrivateFileIsIn(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"rare.go": "zyz\n"})
+	w.pushMerged(guessed, access.Private(guessed.list))
+	reads := func(terms int) uint64 {
+		source := strings.Repeat("content:/zyz.*"+guessed.usual+"/ OR ", terms) + "content:absent"
+		run := scan.Run{Disk: new(disk.Meter)}
+		w.search(&wire.SearchRequest{View: w.now(source)}, run)
+		return run.Disk.Hits + run.Disk.Reads
+	}
+	require.NotEmpty(t, w.find("content:zyz", scan.Run{}))
+	require.Equal(t, reads(20), reads(100))
 }

@@ -118,3 +118,21 @@ func TestGarbageStaysInOrderAndWithinItsRange(t *testing.T) {
 		require.True(t, slices.IsSorted(list.Keep(&buffers, asked)), "seed %d", seed)
 	}
 }
+
+func TestKeepAmongAgreesWithASearchForEach(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	some := func() (values []uint32) {
+		oneIn := 1 << random.IntN(11)
+		for value := range uint32(1000) {
+			if random.IntN(oneIn) == 0 {
+				values = append(values, value<<22)
+			}
+		}
+		return values
+	}
+	for range 300 {
+		values, others := some(), some()
+		want := slices.DeleteFunc(slices.Clone(values), func(value uint32) bool { return !slices.Contains(others, value) })
+		require.True(t, slices.Equal(want, KeepAmong(values, others)))
+	}
+}

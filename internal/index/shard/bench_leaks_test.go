@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// BenchmarkGuesses puts a clock to what the tests of sights count. It reports by how much the median time of each guess is
+// longer where it is right. The control is the same gap between two shards where it is wrong.
+func BenchmarkGuesses(b *testing.B) {
+	hidden := map[string]func(*world, secret){
+		"private": func(w *world, s secret) { w.pushMerged(s, access.Private(s.list)) },
+		"removed": withdrawals["removed by a push"],
+	}
+	for how, hide := range hidden {
+		var worlds []*world
+		for _, s := range []secret{guessed, unguessed, unguessed} {
+			w := newWorld(b, 1)
+			hide(w, s)
+			worlds = append(worlds, w)
+		}
+		for who, run := range map[string]scan.Run{"stranger": {}, "member": member(1)} {
+			for _, name := range slices.Sorted(maps.Keys(guesses())) {
+				b.Run(how+"/"+who+"/"+name, func(b *testing.B) { timeGuess(b, worlds, guesses()[name], run) })
+			}
+		}
+	}
+}
+
+func timeGuess(b *testing.B, worlds []*world, source string, run scan.Run) {
+	times := make([][]float64, len(worlds))
+	for b.Loop() {
+		for _, i := range rand.Perm(len(worlds)) {
+			req := &wire.SearchRequest{View: worlds[i].now(source), Limit: 20}
+			began := time.Now()
+			worlds[i].search(req, run)
+			times[i] = append(times[i], time.Since(began).Seconds()*1e6)
+		}
+	}
+	medianOver := func(of, less []float64) float64 {
+		gaps := slices.Clone(of)
+		for i := range less {
+			gaps[i] -= less[i]
+		}
+		slices.Sort(gaps)
+		return gaps[len(gaps)/2]
+	}
+	b.ReportMetric(medianOver(times[1], nil), "µs")
+	b.ReportMetric(medianOver(times[0], times[1]), "µs-gap")
+	b.ReportMetric(medianOver(times[2], times[1]), "µs-control")
+}
