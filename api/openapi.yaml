@@ -609,7 +609,7 @@ components:
         behind: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Behind"}}
     Stale:
       <<: *lag
-      description: The readable repositories in scope whose mirrors are overdue, with the seconds since each was last checked. It is absent if there are none.
+      description: The readable repositories in scope whose mirrors are overdue or that `spur up` has stopped following, with the seconds since each was last checked. It is absent if there are none.
     Behind:
       type: object
       required: [repo, seconds]

@@ -65,21 +65,21 @@ type SyncList struct {
 	Cursor string `json:"cursor"`
 }
 
-// Stale counts the mirrored repositories that haven't been compared with their source for longer than their sync allows.
+// Stale counts the repositories that may be behind their source: mirrors that are overdue for a check, and what `spur up` has stopped following.
 // Its seconds count from the last successful check.
 type Stale Lag
 
 // IsZero reports that no repository is stale.
 func (s Stale) IsZero() bool { return s.Repos == 0 }
 
-// String says in one line which mirrors are stale.
+// String says in one line which repositories are stale.
 func (s Stale) String() string {
 	age := time.Duration(s.MaxSeconds) * time.Second
 	switch {
 	case len(s.Behind) == 0:
-		return "no mirror is stale"
+		return "no repository is stale"
 	case s.Repos == 1:
-		return fmt.Sprintf("the mirror of %s is stale: it hasn't reached its source for %s", s.Behind[0].Repo, age)
+		return fmt.Sprintf("%s is stale: it hasn't followed its source for %s", s.Behind[0].Repo, age)
 	}
-	return fmt.Sprintf("the mirrors of %d repositories are stale: they haven't reached their sources for up to %s (%s)", s.Repos, age, s.Behind[0].Repo)
+	return fmt.Sprintf("%d repositories are stale: they haven't followed their sources for up to %s (%s)", s.Repos, age, s.Behind[0].Repo)
 }

@@ -64,7 +64,7 @@ func describeSync(s api.Sync) []string {
 // printMirrors adds the mirrors that are in trouble to the status.
 func printMirrors(table *table, s *api.Status) {
 	if s.Stale.Repos > 0 {
-		table.row("mirrors", s.Stale)
+		table.row("sources", s.Stale)
 	}
 	for _, sync := range s.Syncs {
 		for _, line := range describeSync(sync) {

@@ -39,11 +39,11 @@ func TestAMirrorThatCannotReachItsSourceSaysSo(t *testing.T) {
 	require.Equal(t, 2, u.run("sync", "--once", "--stale-after=1ms", host.URL+"/acme/api").ExitCode)
 	u.awaitStale("acme/api")
 	require.Regexp(t, "stale, last checked .*not found", u.must("repo", "list"))
-	require.Regexp(t, "(?s)the mirror of acme/api is stale.*not found", u.must("status"))
+	require.Regexp(t, "(?s)acme/api is stale.*not found", u.must("status"))
 	for _, command := range []string{"search", "count", "export"} {
 		out := u.run(command, "needle")
 		require.Zero(t, out.ExitCode, "the answer isn't partial")
-		require.Contains(t, out.Stderr, "the mirror of acme/api is stale")
+		require.Contains(t, out.Stderr, "acme/api is stale")
 		require.NotContains(t, u.run(command, "needle -org:acme").Stderr, "stale")
 	}
 

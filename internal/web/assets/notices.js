@@ -118,6 +118,6 @@ function lagNotice({ repos, behind }) {
 /** @param {API.Lag} stale */
 export function staleNotice({ repos, behind }) {
   const names = behind.map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
-  return notice("warning", `${count(repos, "mirror is", "mirrors are")} stale`,
-    `Spur hasn't reached the source of ${someOf(names, repos)}, so newer commits may be missing. An admin can see why in the status.`);
+  return notice("warning", `${count(repos, "repository is", "repositories are")} stale`,
+    `Spur hasn't followed the source of ${someOf(names, repos)}, so recent changes may be missing. An admin can see why in the status.`);
 }
