@@ -60,7 +60,8 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	var status error
-	if options.Public != nil && !p.public {
+	closes := options.Public != nil && !p.public
+	if closes {
 		status = closeUnreached(cmd, c, found.Unreached)
 	}
 	found.PushAll(cmd.Context(), c, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
@@ -75,7 +76,13 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		case err == nil && p.public && p.repo == "" && !source.IsGit():
 			notef(cmd.ErrOrStderr(), "%q is a plain folder that others can read, so its later pushes need --repo %s.\n", source.Path, result.Repo)
 		}
+		if err == nil && closes {
+			status = cmp.Or(closeUnreached(cmd, c, found.OtherNames(source)), status)
+		}
 		if err == nil {
+			for _, line := range source.Omissions() {
+				notef(cmd.ErrOrStderr(), "%s", line)
+			}
 			err = p.print(cmd, result)
 		}
 		if err != nil && cmd.Context().Err() == nil {

@@ -49,6 +49,16 @@ func TestClosingAFolderReachesWhatItLeavesOut(t *testing.T) {
 	require.Equal(t, 1, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
 }
 
+func TestClosingAFolderReachesAllItsNames(t *testing.T) {
+	t.Parallel()
+	u, dir := newUser(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"a": "needle\n", ".github/ci.yml": ""})
+	require.Contains(t, u.run("push", "--public", dir.Path).Stderr, "me/site leaves out hidden folders")
+	require.Zero(t, u.run("push", "--public", "--wait", "--repo", "me/other", dir.Path).ExitCode)
+	require.Zero(t, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
+	require.Contains(t, u.run("push", "--public=false", dir.Path).Stderr, "me/other is now private")
+	require.Equal(t, 1, harness.Run(t, "", "search", "needle", "--server", u.URL).ExitCode)
+}
+
 func TestUpSaysThatItNoLongerFollowsASharedFolder(t *testing.T) {
 	t.Parallel()
 	dir := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"a": "first\n"})

@@ -112,6 +112,12 @@ func (r Repo) HasCommit(ctx context.Context, commit string) bool {
 	return err == nil
 }
 
+// BorrowsObjects reports a repository that also reads the objects of others, or that can't be shown not to.
+func (r Repo) BorrowsObjects(ctx context.Context) bool {
+	alternates, err := r.Run(ctx, "rev-parse", "--git-path", "objects/info/alternates")
+	return err != nil || exists(alternates)
+}
+
 // IsShallow reports a repository that lacks the start of its history.
 func (r Repo) IsShallow(ctx context.Context) bool {
 	answer, _ := r.Run(ctx, "rev-parse", "--is-shallow-repository") // One that can't be read isn't known to be.

@@ -60,6 +60,8 @@ type folder struct {
 	changedDuringPush bool
 	// isLoose says that the last listing's commit doesn't stand for exact files, so its push may go without those that have vanished since.
 	isLoose bool
+	// omitted is what the last listing passed over.
+	omitted omissions
 }
 
 type entry struct {
@@ -124,7 +126,7 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 	// A folder that the user names is wanted, so the rules that would leave out all of it are skipped, one by one. The others still count.
 	for {
 		rules := all
-		entries, err := listBy(ctx, &rules, root)
+		entries, err := f.listBy(ctx, &rules, root)
 		if !errors.Is(err, errIgnored) || slices.Contains(all.skipped, rules.lastMatch) {
 			return entries, err
 		}
@@ -139,7 +141,7 @@ func isStillThere(dir string) bool {
 }
 
 // listBy lists root, and closes rules. It fails with errIgnored if they leave out all of it.
-func listBy(ctx context.Context, rules *ignorer, root string) (entries []entry, err error) {
+func (f *folder) listBy(ctx context.Context, rules *ignorer, root string) (entries []entry, err error) {
 	defer func() { err = errors.Join(err, rules.close()) }()
 	ignored, err := rules.enterParents(ctx, rules.top, root)
 	if err == nil && !ignored && len(rules.skipped) > 0 {
@@ -151,11 +153,16 @@ func listBy(ctx context.Context, rules *ignorer, root string) (entries []entry, 
 	if ignored {
 		return nil, errIgnored
 	}
-	entries, err = walk(ctx, rules, root)
+	f.omitted = omissions{}
+	entries, err = f.walk(ctx, rules, root)
 	if err != nil {
 		return nil, err
 	}
-	return rules.keep(root, entries)
+	entries, err = rules.keep(root, entries)
+	if !hasVisible(entries) {
+		f.omitted.emptiedBy = rules.lastIgnoring
+	}
+	return entries, err
 }
 
 // visitFolder skips an ignored folder, and reads the rules of any other.
@@ -171,7 +178,7 @@ func visitFolder(ctx context.Context, rules *ignorer, dir string) error {
 }
 
 // walk returns the files of the folders that aren't ignored.
-func walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
+func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
 	var entries []entry
 	began := time.Now()
 	// The trailing separator follows a root that is itself a link.
@@ -194,7 +201,7 @@ func walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
 		case d.Name() == ".git":
 			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
 		case d.IsDir() && isApart(path):
-			return fs.SkipDir
+			return cmp.Or(f.omitted.add(rules, path), fs.SkipDir)
 		case d.IsDir():
 			return visitFolder(ctx, rules, path)
 		case !d.Type().IsRegular() && (d.Type() != fs.ModeSymlink || isRepo(path)):
@@ -218,7 +225,11 @@ func isApart(dir string) bool { return isHidden(dir) || isRepo(dir) || isSpurDat
 // hasVisibleFiles is true for a folder that can't be listed, so that its push says why.
 func (f *folder) hasVisibleFiles(ctx context.Context) bool {
 	entries, err := f.list(ctx)
-	return err != nil || slices.ContainsFunc(entries, func(e entry) bool { return !isHidden(e.path) })
+	return err != nil || hasVisible(entries)
+}
+
+func hasVisible(entries []entry) bool {
+	return slices.ContainsFunc(entries, func(e entry) bool { return !isHidden(e.path) })
 }
 
 // isSpurData recognises the data folder of `spur up`, which holds the admin

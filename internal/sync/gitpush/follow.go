@@ -95,6 +95,8 @@ type followed struct {
 	retry   time.Time
 	// isLeftOut says that the user has been told so.
 	isLeftOut bool
+	// omissions are those of its last push, which have been logged.
+	omissions []string
 }
 
 func (f *follower) start(ctx context.Context) error {
@@ -146,9 +148,19 @@ func (f *follower) first(ctx context.Context, found Found) {
 // record notes the outcome of a push, and reports whether it succeeded.
 func (f *follower) record(ctx context.Context, source *Source, result Result, err error) bool {
 	state := f.known[source.Path]
-	if err == nil || errors.Is(err, ErrNoRest) {
-		*state = followed{source: source, pushed: result.Commit, isNeedless: err != nil}
-		return err == nil
+	if errors.Is(err, ErrNoRest) {
+		*state = followed{source: source, isNeedless: true}
+		return false
+	}
+	if err == nil {
+		omissions := source.Omissions()
+		for _, line := range omissions {
+			if !slices.Contains(state.omissions, line) {
+				f.Log.Warn(line)
+			}
+		}
+		*state = followed{source: source, pushed: result.Commit, omissions: omissions}
+		return true
 	}
 	isRefusedGuess := api.HasCode(err, api.CodeHasReaders)
 	if err.Error() != state.failure && ctx.Err() == nil {

@@ -28,6 +28,29 @@ func TestAShallowCloneInAnOldFolderGetsNoReaders(t *testing.T) {
 	}
 }
 
+func TestACommitInASharedCacheProvesNothing(t *testing.T) {
+	other := pushtest.Init(t, t.TempDir())
+	other.Commit(files{"secret": "1"})
+	for name, open := range audiences {
+		s, repo := pushed(t)
+		open(s)
+		cache := filepath.Join(t.TempDir(), "cache.git")
+		other.Git("clone", "--bare", repo.Path, cache)
+		cloneInItsPlace := func(from string) {
+			require.NoError(t, os.RemoveAll(repo.Path))
+			other.Git("clone", "--reference", cache, "file://"+from, repo.Path)
+		}
+		cloneInItsPlace(other.Path)
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"), name)
+
+		cloneInItsPlace(cache)
+		repo.Commit(files{"a": "2"})
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), name)
+		require.Equal(t, files{"a": "2"}, s.Files("o/r"), name)
+	}
+}
+
 func TestASharedPlainFolderChangesOnlyByItsName(t *testing.T) {
 	for name, open := range audiences {
 		s, dir := pushedFolder(t)

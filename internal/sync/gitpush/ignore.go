@@ -44,6 +44,8 @@ type ignorer struct {
 	excludesAt string
 	// lastMatch is the rule that gave the last answer.
 	lastMatch rule
+	// lastIgnoring is the text of the last rule that left something out.
+	lastIgnoring string
 	// scratch and the rest are set once git runs.
 	scratch   git.Repo
 	check     *git.Command
@@ -207,7 +209,11 @@ func (ig *ignorer) nextAnswer() (ignored bool, err error) {
 	}
 	ig.lastMatch.file = source
 	ig.lastMatch.line, _ = strconv.Atoi(line) // It is 0 if no rule matches.
-	return pattern != "" && !strings.HasPrefix(pattern, "!"), nil
+	ignored = pattern != "" && !strings.HasPrefix(pattern, "!")
+	if ignored {
+		ig.lastIgnoring = pattern
+	}
+	return ignored, nil
 }
 
 // close ends git, and returns what it said if it failed.

@@ -107,6 +107,21 @@ func (f *Found) isUnreached(path string) bool {
 	return slices.ContainsFunc(f.Unreached, func(u Unreached) bool { return u.Path == path })
 }
 
+// OtherNames returns the repositories that came from a source's folder, besides the one that it was just pushed to.
+// It knows of none unless DiscoverFor has read the server's list.
+func (f *Found) OtherNames(source *Source) (others []Unreached) {
+	if f.onServer == nil {
+		return nil
+	}
+	byFolder, _ := f.onServer() // It is set only once it has succeeded.
+	for _, repo := range byFolder[FolderOf(source.Origin.Place)] {
+		if repo.Origin.Place == source.Origin.Place && !strings.EqualFold(repo.Name, source.Name) {
+			others = append(others, Unreached{Path: source.Path, Repo: repo})
+		}
+	}
+	return others
+}
+
 // MakePrivate changes that one setting, and sends no files.
 func (u Unreached) MakePrivate(ctx context.Context, c *client.Client) error {
 	id := Identity{Name: u.Repo.Name, Origin: api.Origin{Place: u.place()}, Holds: HoldsAt(u.Path)}
