@@ -133,10 +133,16 @@ func (h *mockHost) serveBroken(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"message": "403 Forbidden"}`, http.StatusForbidden)
 		return
 	}
-	fmt.Fprint(w, `[{"id": 1000, "path_with_namespace": "broken/kept", "visibility": "public"}]`)
+	fmt.Fprint(w, "["+brokenProject+"]")
 }
 
+const brokenProject = `{"id": 1000, "path_with_namespace": "broken/kept", "visibility": "public"}`
+
 func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
+	if r.PathValue("path") == "broken/kept" {
+		fmt.Fprint(w, brokenProject)
+		return
+	}
 	for _, repo := range h.repos {
 		if h.org+"/"+repo.name == r.PathValue("path") {
 			_ = json.NewEncoder(w).Encode(h.describe(repo))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -19,6 +20,9 @@ const (
 	// defaultWait is for a rate limit that names no time.
 	defaultWait = time.Minute
 )
+
+// ErrLimited says that a host wasn't asked, because it wants a long pause.
+var ErrLimited = errors.New("its rate limit is used up")
 
 // Limits remembers how long each host has asked to be left alone. The zero value is ready, and it is safe for concurrent use.
 type Limits struct {
@@ -36,7 +40,7 @@ func (l *Limits) Await(ctx context.Context, host string) error {
 		case left <= 0:
 			return nil
 		case left > maxWait:
-			return fmt.Errorf("the rate limit of %s is used up until %s", host, until.Format(time.TimeOnly))
+			return fmt.Errorf("%s: %w until %s", host, ErrLimited, until.Format(time.TimeOnly))
 		case !wait.Sleep(ctx, left):
 			return ctx.Err()
 		}

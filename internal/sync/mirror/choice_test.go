@@ -173,7 +173,7 @@ func TestWhatMayNotBeDeletedStillTurnsPrivate(t *testing.T) {
 	require.False(t, w.isPublic("o/r"))
 }
 
-// editRecords changes the fields of each record.
+// editRecords writes each record as one of format 3, with changes.
 func (w *world) editRecords(edit func(fields map[string]any)) {
 	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
 	require.NoError(w.t, err)
@@ -182,6 +182,13 @@ func (w *world) editRecords(edit func(fields map[string]any)) {
 		text, err := os.ReadFile(path)
 		require.NoError(w.t, err)
 		require.NoError(w.t, json.Unmarshal(text, &fields))
+		origin := fields["origin"].(map[string]any)
+		fields["format"], fields["place"], fields["pushed"] = 3, origin["place"], origin["sync"] != nil
+		if remote, isRemote := fields["remote"].(map[string]any); isRemote {
+			fields["access"] = map[any]string{"open": "anyone", "closed": "absent"}[remote["is"]]
+		}
+		delete(fields, "origin")
+		delete(fields, "remote")
 		edit(fields)
 		text, err = json.Marshal(fields)
 		require.NoError(w.t, err)
@@ -219,18 +226,9 @@ func TestAnOutageThatAnEarlierReleaseSawIsUndone(t *testing.T) {
 	origin := w.spur.Repo("o/r").Origin
 	origin.Notes = api.Notes{Branch: origin.Branch}
 	w.spur.Patch("o/r", api.RepoPatch{Origin: &origin})
-	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
-	require.NoError(t, err)
-	text, err := os.ReadFile(records[0])
-	require.NoError(t, err)
-	var record map[string]any
-	require.NoError(t, json.Unmarshal(text, &record))
-	delete(record, "closed")
-	record["format"], record["hidden_version"] = 2, w.spur.Repo("o/r").Version
-	text, err = json.Marshal(record)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(records[0], text, 0o600))
-
+	w.editRecords(func(fields map[string]any) {
+		fields["format"], fields["hidden_version"] = 2, w.spur.Repo("o/r").Version
+	})
 	w.openHost()
 	w.pass()
 	require.True(t, w.isPublic("o/r"))

@@ -195,39 +195,61 @@ func (e event) mayConcern(t target) bool {
 	return strings.HasSuffix(strings.ToLower("/"+t.hostPath()), strings.ToLower("/"+e.path))
 }
 
-func (e event) hasID(news hostNews) bool { return e.id != "" && e.id == news.ID }
+func (e event) hasID(known state) bool { return e.id != "" && e.id == known.News.ID }
 
 // note adds to what is known about a target that has the event's path, its old path or its id.
 // Ids and deletions count only from the target's own host.
-func (e event) note(t target, news *hostNews) {
-	ownHost, here := e.isFrom(t), e.isAt(t, e.path)
+func (e event) note(t target, known *state, now int64) {
+	news, ownHost := &known.News, e.isFrom(t)
 	if ownHost && e.id != "" && news.ID != "" && e.id != news.ID {
 		if e.deleted || e.retired {
 			return // It is about a repository that had the path before.
 		}
-		news.Replaced = true
+		news.Doubt = replaced
+	}
+	if e.privatized {
+		known.Host.see(false, now) // It was open until now, whatever was known.
 	}
 	if e.private != nil {
-		news.Public = news.Public || e.privatized
-		news.noteVisibility(*e.private)
+		known.Host.see(*e.private, now)
 	}
+	if e.created || e.deleted || e.retired {
+		news.Events++
+	}
+	isSetAside := news.Fate == setAside || news.Fate == retired
 	switch {
-	case e.deleted || e.retired:
-		if ownHost {
-			news.Deleted = news.Deleted || e.deleted || !news.Retired
-			news.Retired = news.Retired || e.retired
-		}
-	case !here:
+	case (e.deleted || e.retired) && !ownHost, e.retired && isSetAside:
+	case e.retired, e.deleted && isSetAside:
+		news.Fate = setAside
+	case e.deleted:
+		news.Fate = deleted
+	case !e.isAt(t, e.path):
 		news.MovedTo = e.path
 	default:
-		news.Created = news.Created || (e.created && !e.hasID(*news))
-		news.Retired = news.Retired && !ownHost
-		if ownHost && e.hasID(*news) {
-			news.MovedTo = ""
-		}
+		e.noteAlive(t, known)
 	}
 	if ownHost && e.id != "" {
 		news.ID = e.id
+	}
+}
+
+// noteAlive is for an event about a repository that is at the target's path.
+func (e event) noteAlive(t target, known *state) {
+	news := &known.News
+	if e.created && !e.hasID(*known) {
+		news.Doubt = cmp.Or(news.Doubt, created)
+	}
+	if !e.isFrom(t) {
+		return
+	}
+	switch news.Fate {
+	case setAside:
+		news.Fate = deleted // The remote can now disprove it.
+	case retired:
+		news.Fate = ""
+	}
+	if e.hasID(*known) {
+		news.MovedTo = ""
 	}
 }
 

@@ -225,7 +225,9 @@ func removeProbes(dir string) error {
 }
 
 // tidy drops old commits once enough have gathered, so a clone stays near the size of its depth.
-func (c clone) tidy(ctx context.Context) error {
-	_, err := c.Run(ctx, "gc", "--auto", "--quiet")
-	return err
+// One that can't be tidied is removed, and the next pass fetches it again.
+func (c clone) tidy(ctx context.Context) {
+	if _, err := c.Run(ctx, "gc", "--auto", "--quiet"); err != nil && ctx.Err() == nil {
+		_ = os.RemoveAll(c.Dir) // The next fetch says why that fails.
+	}
 }

@@ -77,11 +77,10 @@ func TestTwoHostsUnderOneNameMayShareAnID(t *testing.T) {
 		sources = append(sources, &source{dir: t.TempDir(), targets: []target{{name: path, remote: r, listed: listed}}})
 	}
 	targets := listTargets(sources)
-	records := &ledger{records: map[string]*record{}}
+	m := &Mirror{sources: sources, records: ledger{records: map[string]*record{}}}
 	for range 2 {
-		p, err := makePlan(targets, records)
-		require.NoError(t, err)
-		require.Len(t, p.targets, 2)
-		require.Empty(t, p.unlisted)
+		require.NoError(t, m.planOffline(targets))
+		require.Len(t, m.plan.Load().targets, 2)
+		require.Len(t, m.records.snapshot(), 2)
 	}
 }

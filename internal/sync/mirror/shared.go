@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 )
@@ -80,17 +79,16 @@ func (s *source) wouldList(r remote) bool {
 	return s.covers(r.key())
 }
 
-// noteSharedListings saves the host's word on each URL that lies in a mirrored organisation. One that the listing lacks
-// counts as private if it is reached by ssh, since nothing else can tell that it has closed.
-func (m *Mirror) noteSharedListings(p *plan) error {
-	var err error
-	for _, t := range p.targets {
-		if t.listed != nil || !slices.ContainsFunc(m.sources, func(s *source) bool { return s.wouldList(t.remote) }) {
-			continue
-		}
-		if l := t.alsoListed; l != nil || t.remote.isSSH() {
-			err = errors.Join(err, t.record.update(func(s *state) { s.Host.noteVisibility(l == nil || l.Private) }))
-		}
+// hostsWord returns whether an organisation's newest listing calls a target private, if it speaks of it.
+// An ssh URL that it would list, and doesn't, counts as private.
+func (m *Mirror) hostsWord(t target) (isPrivate, hasSaid bool) {
+	switch {
+	case t.listed != nil:
+		return t.listed.Private, !t.isOld
+	case t.remote.host == "" || !slices.ContainsFunc(m.sources, func(s *source) bool { return s.wouldList(t.remote) }):
+		return false, false
+	case t.alsoListed != nil:
+		return t.alsoListed.Private, true
 	}
-	return err
+	return true, t.remote.isSSH()
 }

@@ -20,8 +20,6 @@ import (
 const (
 	// maxList holds a million URLs.
 	maxList = 128 << 20
-	// sourcesAtOnce is how many sources must hang before they hold up the reading of another.
-	sourcesAtOnce = 16
 	// lockSuffix makes the name of a source's lock from that of its folder.
 	lockSuffix = ".lock"
 )
@@ -30,6 +28,8 @@ const (
 type source struct {
 	// label has no credentials, so a changed password leaves it the same source.
 	label string
+	// resolved is the label without links, if that is a path that exists.
+	resolved string
 	// id stands for it in the origins of the repositories that it has pushed.
 	id string
 	// runner tells it from a source with the same label on another machine. It is the hash of a machine's name.
@@ -43,9 +43,9 @@ type source struct {
 	// targets are from the last time that it could be read, and err is why it couldn't be the last time that was tried.
 	targets []target
 	err     error
-	// isLoaded says that its records have been read, and isNew that it is an organisation whose former names have yet to be looked for.
-	isLoaded, isNew bool
-	health          health
+	// isLoaded says that its records have been read.
+	isLoaded bool
+	health   health
 	// org is set if it is an organisation, which its host lists.
 	org *forge.Org
 	// sshFolders has the sshKey, with a slash at its end, of each path under which ssh has been known to reach an organisation's repositories.
@@ -97,6 +97,7 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 
 // read lists the source again. If that fails, it keeps its last listing.
 func (s *source) read() {
+	s.resolved, _ = filepath.EvalSymlinks(s.label) // A URL has none.
 	targets, err := s.list()
 	if err == nil && len(targets) == 0 && s.org == nil {
 		// An unmounted volume and a list that is being rewritten look like this too.
@@ -124,11 +125,6 @@ func failing(err error) func() ([]target, error) {
 func (s *source) locate(config Config) {
 	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
 	s.runner.Store(new(ownRunner()))
-}
-
-func ownRunner() string {
-	machine, _ := os.Hostname() // Without one, all machines count as one.
-	return hash(machine)[:8]
 }
 
 func only(t target) func() ([]target, error) {
@@ -159,6 +155,15 @@ func (s *source) readFolder(ctx context.Context, config Config) ([]target, error
 		}
 	}
 	return targets, err
+}
+
+// pathOf returns the path of a place that lies in the source's folder, or else "".
+func (s *source) pathOf(place string) string {
+	below, isInside := strings.CutPrefix(gitpush.FolderOf(place), s.resolved+"/")
+	if s.resolved == "" || !isInside {
+		return ""
+	}
+	return filepath.Join(s.label, below)
 }
 
 // isClone reports a path in the folder of one of data's sources, through whichever links.

@@ -1,12 +1,12 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
@@ -14,53 +14,228 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// maxSteps allows for hooks that push the same repository. One that is still busy after them waits for the next pass.
-const maxSteps = 8
+const (
+	// maxSteps allows for hooks that push the same repository. One that is still busy after them waits for the next pass.
+	maxSteps = 8
+	// maxActions is several times what any step needs. It ends one whose writes the server doesn't keep.
+	maxActions = 64
+)
 
-// step brings one repository in step, once.
+var (
+	errOvertaken = errors.New("webhooks keep changing what is known of it")
+	// errBehind says that a step has succeeded, and that the source has moved on since.
+	errBehind = errors.New("its source has moved on")
+)
+
+// step performs what decide asks for one repository. It decides nothing itself.
 type step struct {
 	*Mirror
-	target
+	facts
 	id gitpush.Identity
-	// heard is the record's count of news from before the repository was read.
-	heard int
-	// base is the server's commit from before the fetch. The step replaces no other, which might be newer than its own.
-	base string
 	// branch is the one that was fetched, if the target is a remote.
 	branch *git.Branch
-	// undecided is why the remote's access isn't known, if it was tried and isn't.
-	undecided error
-	// continuesRecord says that the source has proved to be the repository of the record's commit.
-	continuesRecord bool
+	// isBehind says that the source has moved on from the commit that was pushed.
+	isBehind bool
 }
 
-func (m *Mirror) sync(ctx context.Context, t target) error {
-	// A repository that can't have its new name goes on under the old one.
-	mayPush, renameErr := m.rename(ctx, t)
-	if !mayPush {
-		return renameErr
-	}
-	err := m.syncContent(ctx, t)
-	if answerIn(err).Header.Get("Retry-After") != "" {
-		err = m.syncContent(ctx, t) // It begins by waiting.
-	}
-	return errors.Join(renameErr, err)
-}
-
-// syncContent takes steps until neither the server nor the source has moved during one.
-func (m *Mirror) syncContent(ctx context.Context, t target) (err error) {
+// follow takes steps until neither the server, the record nor the source has moved during one.
+func (m *Mirror) follow(ctx context.Context, t target, rules []rule) (err error) {
+	hasWaited := false
 	for range maxSteps {
-		var behind bool
-		err = gitpush.Patiently(ctx, func() (err error) {
-			s := step{Mirror: m, target: t, id: t.identity(), heard: t.record.newsHeard()}
-			behind, err = s.take(ctx)
+		err = gitpush.Patiently(ctx, func() error { return m.newStep(t).take(ctx, rules) })
+		switch {
+		case errors.Is(err, errBehind):
+			err = nil
+		case errors.Is(err, errOvertaken), errors.Is(err, gitpush.ErrMoved), api.HasCode(err, api.CodeChanged):
+		case answerIn(err).Header.Get("Retry-After") != "" && !hasWaited:
+			hasWaited = true // The next fetch begins by waiting.
+		default:
 			return err
-		})
-		if !behind && !errors.Is(err, gitpush.ErrMoved) {
-			break
 		}
 	}
 	return err
+}
+
+func (m *Mirror) newStep(t target) *step {
+	s := &step{Mirror: m, facts: m.factsOf(t)}
+	s.id = t.identity(s.known)
+	s.origin, s.takeOver = s.id.Origin, s.id.TakeOver
+	return s
+}
+
+func (m *Mirror) factsOf(t target) facts {
+	return facts{
+		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs,
+		access: map[string]verdict{}, proofs: map[proof]bool{},
+	}
+}
+
+func (s *step) take(ctx context.Context, rules []rule) error {
+	if err := s.locate(ctx); err != nil {
+		return err
+	}
+	for range maxActions {
+		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
+		known, next := decide(s.facts, rules)
+		if err := s.save(known); err != nil {
+			return err
+		}
+		switch end := next.(type) {
+		case finish:
+			if end.err == nil && s.isBehind {
+				return errBehind
+			}
+			return end.err
+		case discard:
+			return os.RemoveAll(s.target.record.cloneDir())
+		case forget:
+			if err := s.delete(ctx, s.config.Client.ForgetRepoAt); err != nil {
+				return err
+			}
+			return s.records.forget(s.target.record)
+		}
+		if err := s.perform(ctx, next); err != nil {
+			return err
+		}
+	}
+	return errors.New("the server doesn't keep the settings that it is given")
+}
+
+func (s *step) save(known state) error {
+	before := s.known
+	s.known = known
+	return s.target.record.swap(before, known)
+}
+
+// locate finds the repository's name, and reads it. The admin may have renamed or deleted it since the pass began.
+func (s *step) locate(ctx context.Context) error {
+	if s.target.hasLeft() && s.repo == nil {
+		return nil // Whatever has its name is another's.
+	}
+	if len(s.id.Aliases) > 0 {
+		found, err := s.id.Locate(ctx, s.config.Client)
+		if err != nil {
+			return err
+		}
+		if !found && s.target.clash != nil {
+			return s.target.clash
+		}
+	}
+	err := s.lookup(ctx)
+	if err == nil && s.repo == nil && s.known.Name != "" {
+		err = s.findUnderOtherName(ctx)
+	}
+	if err == nil && s.repo != nil && s.repo.Origin.Epoch != 0 && s.clusterEpoch.Load() == 0 {
+		err = s.learnEpoch(ctx)
+	}
+	return err
+}
+
+func (s *step) lookup(ctx context.Context) (err error) {
+	s.repo, err = gitpush.Lookup(ctx, s.config.Client, s.id.Name)
+	return err
+}
+
+func (s *step) findUnderOtherName(ctx context.Context) error {
+	var names []string
+	for former, err := range s.config.Client.FormerNames(ctx, s.id.Name) {
+		if err != nil {
+			return err
+		}
+		if former.CurrentName != "" {
+			names = append(names, former.CurrentName)
+		}
+	}
+	// A folder's repository that is made again takes its path's name. A hook would find no trace of the admin's, and make a second one.
+	if t := s.target; t.path != "" && !slices.Contains(gitpush.NamesOfPath(t.path), s.id.Name) {
+		names = append(names, t.pathName)
+	}
+	for _, name := range names {
+		repo, err := gitpush.Lookup(ctx, s.config.Client, name)
+		if err != nil {
+			return err
+		}
+		if repo == nil || repo.Origin.IsSame(s.origin) {
+			known := s.known
+			s.id.Name, known.Name, s.repo = name, name, repo
+			return s.save(known)
+		}
+	}
+	return nil
+}
+
+func (s *step) perform(ctx context.Context, next action) (err error) {
+	switch a := next.(type) {
+	case fetch:
+		s.fetched = new(s.fetch(ctx))
+		if s.noteLimit(s.fetched.err) {
+			return s.fetched.err
+		}
+		return s.lookAgain(ctx)
+	case tryAccess:
+		access, undecided := forge.TryAccess(ctx, a.url)
+		s.noteLimit(undecided)
+		s.access[a.url] = verdict{access, undecided}
+		return s.lookAgain(ctx)
+	case relist:
+		listed := s.target.onHost()
+		now, err := listed.org.Get(ctx, listed.Path)
+		s.relisted = &now
+		return errors.Join(err, s.lookAgain(ctx))
+	case proof:
+		s.proofs[a], err = s.check(ctx, a)
+		return err
+	case change:
+		return s.change(ctx, a)
+	case rename:
+		return s.rename(ctx, a)
+	case describe:
+		return s.patch(ctx, api.RepoPatch{Stars: &a.stars, Fork: &a.fork, Archived: &a.archived, WebURL: &a.links})
+	case push:
+		return s.push(ctx, a)
+	case empty:
+		if err := gitpush.Empty(ctx, s.config.Client, s.repo, s.config.Wait); err != nil {
+			return err
+		}
+		s.config.Log.Info("emptied; its settings stay until 'spur repo delete'", "repo", s.name)
+		return s.lookup(ctx)
+	case remove:
+		return s.delete(ctx, s.config.Client.DeleteRepoAt)
+	}
+	return fmt.Errorf("unknown action %T", next)
+}
+
+// lookAgain follows a wait for the host. The step replaces no commit but the one from before its fetch, since another may be newer than its own.
+func (s *step) lookAgain(ctx context.Context) error {
+	base := gitpush.CommitOf(s.repo)
+	err := s.lookup(ctx)
+	if err == nil && gitpush.CommitOf(s.repo) != base {
+		return gitpush.ErrMoved
+	}
+	return err
+}
+
+func (s *step) fetch(ctx context.Context) fetched {
+	t := s.target
+	if t.path == "" {
+		if err := s.limits.Await(ctx, t.remote.address()); err != nil {
+			return fetched{err: err}
+		}
+		theirs, err := t.clone().update(ctx)
+		if err != nil && t.listed != nil {
+			err = t.listed.org.Advise(err, answerIn(err).Status)
+		}
+		if err != nil {
+			return fetched{err: err}
+		}
+		s.branch = &theirs
+	}
+	local, isGit := git.Find(t.latest())
+	if !isGit {
+		return fetched{err: fmt.Errorf("%s is no longer a git repository", t.latest())}
+	}
+	head, err := local.Head(ctx)
+	return fetched{head, err}
 }
 
 // answerIn returns what an HTTP host said, if that is the cause of an error.
@@ -75,179 +250,100 @@ func answerIn(err error) git.Answer {
 }
 
 // noteLimit reports whether an error is a host's request for a pause, and remembers that for all of its repositories.
-func (m *Mirror) noteLimit(t target, err error) bool {
-	answer := answerIn(err)
-	return m.limits.Note(t.remote.address(), answer.Status, answer.Header, nil)
+func (s *step) noteLimit(err error) bool {
+	answer, host := answerIn(err), s.target.remote.address()
+	return errors.Is(err, forge.ErrLimited) || (host != "" && s.limits.Note(host, answer.Status, answer.Header, nil))
 }
 
-// take reports whether the source has moved on from the commit that it pushed.
-func (s *step) take(ctx context.Context) (behind bool, err error) {
-	if len(s.id.Aliases) > 0 {
-		found, err := s.id.Locate(ctx, s.config.Client)
-		if err != nil {
-			return false, err
-		}
-		if !found && s.clash != nil {
-			return false, s.clash
-		}
-	}
-	// This can't wait for the fetch, which may fail now that the repository is private.
-	repo, err := s.followVisibility(ctx, s.record, s.id)
-	if repo == nil && err == nil {
-		repo, err = s.followRename(ctx)
-	}
-	if repo == nil && err == nil {
-		repo, err = s.returnToPathName(ctx)
-	}
+// patch changes the settings, unless they have changed since they were read.
+func (s *step) patch(ctx context.Context, patch api.RepoPatch) error {
+	done, err := s.config.Client.PatchRepoAt(ctx, s.repo.Name, s.repo.Version, patch)
 	if err != nil {
-		return false, err
+		return err
 	}
-	s.base = gitpush.CommitOf(repo)
-	if s.path == "" {
-		return s.syncRemote(ctx)
+	s.changedFrom, s.changedTo = s.repo, done.Version
+	if patch.Name != nil {
+		s.id.Name = *patch.Name
 	}
-	result, err := s.push(ctx, s.path)
-	if err != nil || !result.Changed {
-		return false, err
-	}
-	local, _ := git.Find(s.path)
-	head, err := local.Head(ctx)
-	return err == nil && !result.IsOf(head), err
+	return s.lookAgain(ctx)
 }
 
-// returnToPathName is for a folder's repository that the server no longer has under the name that the admin gave it, as after
-// a deletion or a restore. A hook would find no trace of that name, and make a second one. It returns the hook's, if there is one.
-func (s *step) returnToPathName(ctx context.Context) (*api.Repo, error) {
-	if s.path == "" || s.record.get().Name == "" || slices.Contains(gitpush.NamesOfPath(s.path), s.id.Name) {
-		return nil, nil
+func (s *step) change(ctx context.Context, a change) error {
+	wasPublic := s.repo.Public
+	err := s.patch(ctx, api.RepoPatch{Public: &a.public, Origin: &a.origin})
+	if err == nil && a.public != wasPublic && a.why != "" {
+		s.config.Log.Warn(a.why, "repo", s.name)
 	}
-	repo, err := gitpush.Lookup(ctx, s.config.Client, s.pathName)
-	if err != nil || (repo != nil && repo.Origin.Place != s.id.Origin.Place) {
-		return nil, err
-	}
-	s.id.Name = s.pathName
-	return repo, s.record.update(func(state *state) { state.Name = s.pathName })
+	return err
 }
 
-func (s *step) syncRemote(ctx context.Context) (behind bool, err error) {
-	if err := s.limits.Await(ctx, s.remote.address()); err != nil {
-		return false, err
+func (s *step) rename(ctx context.Context, a rename) error {
+	err := s.patch(ctx, api.RepoPatch{Name: &a.name, Origin: &a.origin})
+	if api.HasCode(err, api.CodeInvalidRequest) {
+		s.renameErr = fmt.Errorf("%s keeps its name, and can't be renamed to %s: %w", s.name, a.name, err)
+		return nil
 	}
-	clone := s.clone()
-	theirs, fetchErr := clone.update(ctx)
-	s.branch = &theirs
-	if ctx.Err() != nil {
-		return false, ctx.Err()
+	if err != nil {
+		return err
 	}
-	if s.noteLimit(s.target, fetchErr) {
-		return false, fetchErr
-	}
-	if fetchErr != nil && s.listed != nil {
-		fetchErr = s.listed.org.Advise(fetchErr, answerIn(fetchErr).Status)
-	}
-	if withdrawn, err := s.obeyDeletion(ctx, fetchErr == nil); withdrawn || err != nil {
-		return false, err
-	}
-	// A fetch with no login fails once the remote has turned private, so this goes on after a failure.
-	fetched := ""
-	if fetchErr == nil {
-		fetched, _ = clone.Head(ctx) // If the clone can't be read, the push says so.
-	}
-	var accessErr error
-	switch {
-	case s.remote.isSSH():
-		s.undecided, accessErr = s.followSSHAccess(ctx, fetched)
-	case s.remote.host != "":
-		s.undecided, accessErr = s.followAccess(ctx, s.record, s.id, s.remote.url, fetched)
-	}
-	s.noteLimit(s.target, s.undecided)
-	if err := cmp.Or(fetchErr, accessErr); err != nil {
-		return false, err
-	}
-	if s.onHost() != nil {
-		if err := s.confirmListing(ctx); err != nil {
-			return false, err
-		}
-	}
-	result, err := s.push(ctx, clone.Dir)
-	if _, damaged := errors.AsType[*git.Error](err); (damaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
-		return false, errors.Join(err, os.RemoveAll(clone.Dir))
-	}
-	if err == nil && s.listed != nil {
-		err = s.copyListing(ctx)
-	}
-	if err != nil || !result.Changed {
-		return false, err
-	}
-	_, head, err := clone.remoteHead(ctx)
-	behind = err == nil && !result.IsOf(head) // A remote that has just gone down is the next pass's business.
-	return behind, clone.tidy(ctx)
+	s.config.Log.Info("renamed", "repo", a.name, "was", s.name)
+	known := s.known
+	known.Name, known.ListedAs = a.name, a.name
+	return s.save(known)
 }
 
-func (s *step) push(ctx context.Context, path string) (result gitpush.Result, err error) {
-	local, err := gitpush.Open(path)
+func (s *step) delete(ctx context.Context, deleteAt func(ctx context.Context, name, version string) error) error {
+	if s.repo == nil {
+		return nil
+	}
+	if err := deleteAt(ctx, s.repo.Name, s.repo.Version); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return err
+	}
+	s.config.Log.Info("deleted", "repo", s.name)
+	s.repo = nil
+	return nil
+}
+
+func (s *step) push(ctx context.Context, a push) error {
+	t := s.target
+	if s.isNewUnderPublic() && !s.isOpenToAll() {
+		s.config.Log.Warn("--public doesn't apply, since it can't be fetched without a login"+howToOpen, "repo", s.name)
+	}
+	result, err := s.send(ctx, a)
+	if _, isDamaged := errors.AsType[*git.Error](err); (isDamaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
+		return errors.Join(err, os.RemoveAll(t.record.cloneDir()))
+	}
 	if err != nil {
-		return result, err
+		return err
 	}
-	if !local.IsGit() {
-		return result, fmt.Errorf("%s is no longer a git repository", path)
+	if t.takeOver {
+		t.from.mayTakeOver.Store(false)
 	}
-	// A webhook may have come during the fetch.
-	repo, err := s.followVisibility(ctx, s.record, s.id)
-	if err != nil {
-		return result, err
-	}
-	if gitpush.CommitOf(repo) != s.base {
-		return result, gitpush.ErrMoved
-	}
-	if repo != nil && repo.Public && repo.Origin.Closed == 0 && s.undecided != nil {
-		return result, s.undecided
-	}
-	if err := s.obeyReplacement(ctx, path, repo); err != nil {
-		return result, err
-	}
-	public, err := s.startsPublic(ctx, path, repo)
-	if err != nil {
-		return result, err
-	}
-	local.Identity, local.WebURL, local.Branch = s.id, s.webURL(), s.branch
-	if !public {
-		local.Origin.Notes, _ = s.record.get().notes(api.Notes{}, s.epoch.Load()) // They count only if the push creates it.
-	}
-	// A URL names its repository. A folder has been asked for proof only if the repository was shared just now.
-	vouched := s.path == "" || gitpush.IsShared(repo)
-	result, err = gitpush.Push(ctx, s.config.Client, local, gitpush.Options{Base: &s.base, Vouched: vouched, Wait: s.config.Wait, CreatePublic: public})
-	if err != nil {
-		return result, err
-	}
+	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result)}
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
+		head, err := t.head(ctx)
+		s.isBehind = err == nil && !result.IsOf(head) // A remote that has just gone down is the next pass's business.
+		if t.path == "" {
+			t.clone().tidy(ctx)
+		}
 	}
-	if s.takeOver {
-		s.from.mayTakeOver.Store(false)
-	}
-	err = s.remember(ctx, path, result)
-	if err == nil && (repo == nil || repo.Origin != result.Origin) {
-		// Only now can it take notes.
-		_, err = s.followVisibility(ctx, s.record, s.identity())
-	}
-	return result, err
+	return s.lookup(ctx)
 }
 
-// remember saves what the server has after a push from path.
-func (s *step) remember(ctx context.Context, path string, result gitpush.Result) error {
-	ancestor := s.ancestorAfter(ctx, path, result)
-	s.record.absent.Store(false)
-	return s.record.update(func(state *state) {
-		state.Key, state.Name, state.Place = s.key(), result.Repo, result.Origin.Place
-		state.Commit, state.Ancestor = result.Commit, ancestor
-		state.Pushed, state.HostCreated = s.isOwn(result.Origin), result.Origin.Created
-		state.Replaced = cmp.Or(state.Replaces, state.Replaced)
-		state.Adopt, state.Replaces, state.Left = false, "", false
+func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
+	local, err := gitpush.Open(s.target.latest())
+	if err != nil {
+		return gitpush.Result{}, err
+	}
+	if !local.IsGit() {
+		return gitpush.Result{}, gitpush.ErrMoved // The next step's fetch says what has happened.
+	}
+	local.Identity, local.WebURL, local.Branch = s.id, s.target.webURL(), s.branch
+	local.Origin.Notes = a.notes
+	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
+		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait,
+		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now.
+		Vouched: s.target.path == "" || gitpush.IsShared(s.repo),
 	})
-}
-
-// lookup returns the step's repository, or nil.
-func (s *step) lookup(ctx context.Context) (*api.Repo, error) {
-	return gitpush.Lookup(ctx, s.config.Client, s.id.Name)
 }

@@ -4,18 +4,20 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// target is a repository to keep in step.
+// target is a repository to keep in step, or one that has left its source.
 type target struct {
 	name string
 	// named says that the user gave the name, and takeOver that they did so with --repo.
 	named, takeOver bool
-	// Either remote is set, or path is that of a repository on this machine.
+	// Either remote is set, or path is that of a repository on this machine. One that has left has neither.
 	remote remote
 	path   string
 	// pathName is the name that its path gives a repository on this machine, whatever the record says.
@@ -24,6 +26,8 @@ type target struct {
 	isNested, isFound bool
 	// isRepeat says that another path reaches it too, and stands for it. It is kept in step only if it has a record already.
 	isRepeat bool
+	// isOld says that it comes from an earlier listing, since its source can't be read now.
+	isOld bool
 	// listed is nil unless it belongs to an organisation.
 	listed *listing
 
@@ -31,6 +35,8 @@ type target struct {
 	from   *source
 	record *record
 	peers  []gitpush.Witness
+	// repo is the server's repository at the start of the pass, or nil.
+	repo *api.Repo
 	// alsoListed is set for a URL that a mirrored organisation lists too.
 	alsoListed *listing
 	// clash says why it can't be created under its name.
@@ -57,9 +63,35 @@ func listedKey(place, hostID string) string {
 // id is the same for lines of a list that ask for the same thing.
 func (t target) id() string {
 	if t.named {
-		return t.key() + "\n" + strings.ToLower(t.name)
+		return recordID(t.key(), t.name)
 	}
 	return t.key()
+}
+
+func recordID(key, givenName string) string {
+	return strings.TrimSuffix(key+"\n"+strings.ToLower(givenName), "\n")
+}
+
+func (t target) hasLeft() bool { return t.origin() == "" }
+
+func (t target) lastChecked() time.Time {
+	if t.repo == nil {
+		return time.Time{}
+	}
+	return t.repo.LastChecked
+}
+
+// latest is where its newest commit is on this machine, once that has been fetched.
+func (t target) latest() string { return cmp.Or(t.path, t.record.cloneDir()) }
+
+// head returns the commit that the source has now.
+func (t target) head(ctx context.Context) (string, error) {
+	if t.path != "" {
+		local, _ := git.Find(t.path) // If it is no repository now, Head fails.
+		return local.Head(ctx)
+	}
+	_, head, err := t.clone().remoteHead(ctx)
+	return head, err
 }
 
 func (t target) origin() string { return t.remote.url + t.path }
@@ -102,13 +134,18 @@ func (t target) place() api.Origin {
 }
 
 // identity says which repository on the server is the target's.
-func (t target) identity() gitpush.Identity {
-	s := t.record.get()
+func (t target) identity(s state) gitpush.Identity {
+	if t.hasLeft() {
+		return gitpush.Identity{Name: s.Name, Origin: t.formerOrigin(s), Adopt: true}
+	}
 	id := gitpush.Identity{
 		Name: cmp.Or(s.Name, t.name), Origin: t.place(),
 		Holds: t.holds(), Peers: t.peers, ShortNames: t.shortNames(),
-		TakeOver: t.takeOver && t.from.mayTakeOver.Load(), Replaces: s.Replaces, Adopt: s.Adopt,
+		TakeOver: t.takeOver && t.from.mayTakeOver.Load(), Adopt: s.Standing == sourceless,
 		NoFork: t.named || t.listed != nil,
+	}
+	if t.repo != nil && t.repo.Origin.Place == s.Replaces {
+		id.Replaces = s.Replaces
 	}
 	id.Origin.Sync, id.Origin.Runner = t.from.id, *t.from.runner.Load()
 	switch {
@@ -119,4 +156,16 @@ func (t target) identity() gitpush.Identity {
 		id.Aliases = id.ShortNames
 	}
 	return id
+}
+
+// formerOrigin is that of a repository that has left. For one that was pushed before the server kept any, it is made from the record.
+func (t target) formerOrigin(s state) api.Origin {
+	if t.repo != nil && t.repo.Source != "" {
+		return t.repo.Origin
+	}
+	origin := api.Origin{Place: cmp.Or(s.Key, "unknown"), Sync: t.from.id, Runner: *t.from.runner.Load()}
+	if strings.HasPrefix(s.Key, "/") {
+		origin.Place = gitpush.LocalPlace(s.Key)
+	}
+	return origin
 }

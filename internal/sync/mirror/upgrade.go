@@ -1,24 +1,96 @@
 package mirror
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// upgrade turns a record of format 2 into one of format 3. In format 2, a repository that was public
-// though its record called it closed was so by the admin's choice, of which the server had no note.
-func (s *state) upgrade() {
-	if s.Format != 2 {
-		return
+// decodeState reads a record of any format that is JSON. sourceID is that of the source whose folder it is in.
+func decodeState(text []byte, sourceID string) (s state, err error) {
+	var old oldState
+	if err := json.Unmarshal(text, &old); err != nil {
+		return s, err
 	}
-	s.Format = recordFormat
-	s.Closed.Unnoted = s.isClosed() && s.HiddenVersion == ""
-	s.Host.Closed.Unnoted = s.Host.Private && !s.Host.MakePrivate
+	switch old.Format {
+	case 2, 3:
+		return old.upgraded(sourceID), nil
+	case recordFormat:
+		err = json.Unmarshal(text, &s)
+		return s, err
+	}
+	return s, errors.New("unknown format")
+}
+
+// oldState is a record of format 2 or 3. The embedded state takes the fields that have kept their names.
+type oldState struct {
+	state
+	Named, Pushed, Adopt, Left bool
+	IDReused                   bool `json:"id_reused"`
+	Place, Replaced, Access    string
+	HostID                     string `json:"host_id"`
+	HostCreated                int64  `json:"host_created"`
+	Closed                     oldClosing
+	Word                       struct {
+		news
+		Private, Public, Created, Deleted, Replaced, Retired bool
+		MakePrivate                                          bool `json:"make_private"`
+		Closed                                               oldClosing
+	} `json:"host"`
+}
+
+type oldClosing struct {
+	Since   int64
+	Unnoted bool
+}
+
+func (c oldClosing) gate(isOpen, isClosed bool) gate {
+	g := gate{Since: c.Since, Obeyed: c.Since}
+	switch {
+	case isClosed && c.Unnoted:
+		g.Is = unnoted
+	case isClosed:
+		g.Is = closed
+	case isOpen:
+		g.Is = open
+	}
+	return g
+}
+
+// when returns a value if a flag is set, and otherwise nothing.
+func when[T any](flag bool, value T) (none T) {
+	if flag {
+		return value
+	}
+	return none
+}
+
+func (old oldState) upgraded(sourceID string) state {
+	s, word := old.state, old.Word
+	if old.Format == 2 {
+		// A repository that was public though its record called it closed was so by the admin's choice, of which the server had no note.
+		old.Closed.Unnoted, word.Closed.Unnoted = old.HiddenVersion == "", !word.MakePrivate
+	}
+	s.Format, s.Key, s.Given = recordFormat, when(!old.IDReused, old.Key), when(old.Named, old.Name)
+	s.Standing = cmp.Or(when(old.Left, left), when(old.Adopt, sourceless))
+	s.Origin = api.Origin{Place: old.Place, HostID: old.HostID, Created: old.HostCreated, Sync: when(old.Pushed, sourceID)}
+	s.Replaces, s.URL = cmp.Or(old.Replaces, old.Replaced), when(strings.Contains(old.URL, "://"), old.URL)
+	s.Remote = old.Closed.gate(old.Access == "anyone", old.Access == "login" || old.Access == "absent")
+	s.Host = word.Closed.gate(word.Public, word.Private)
+	if word.MakePrivate {
+		s.Host.Since, s.Host.Obeyed = max(s.Host.Since, 1), 0
+	}
+	s.News = word.news
+	s.News.Doubt = cmp.Or(when(word.Replaced, replaced), when(word.Created, created))
+	s.News.Fate = cmp.Or(when(word.Deleted && word.Retired, setAside), when(word.Deleted, deleted), when(word.Retired, retired))
+	return s
 }
 
 // markSuffix ends the files of format 1: OWNER/NAME.pushed, in lower case, beside the clone
@@ -27,13 +99,13 @@ const markSuffix = ".pushed"
 
 // upgradeMarks turns a source's marks into records, so that each repository keeps its name.
 // A mark goes last, so an upgrade that is cut short is done again.
-func upgradeMarks(s *source, targets []target) error {
+func upgradeMarks(s *source) error {
 	marks, err := fs.Glob(os.DirFS(s.dir), "*/*"+markSuffix)
 	if err != nil || len(marks) == 0 {
 		return err
 	}
 	byOldName := map[string][]target{}
-	for _, t := range targets {
+	for _, t := range s.targets {
 		name := strings.ToLower(t.oldName())
 		byOldName[name] = append(byOldName[name], t)
 	}
@@ -61,16 +133,16 @@ func upgradeMark(dir, name string, candidates []target) error {
 	if err != nil {
 		return err
 	}
-	upgraded := state{Format: recordFormat, Name: name, Key: string(path), Path: string(path), Pushed: true, Adopt: true}
+	upgraded := state{Format: recordFormat, Name: name, Key: string(path), Path: string(path), Standing: sourceless}
 	if len(path) == 0 {
 		upgraded.Key = remoteOfMark(old+cloneSuffix, candidates)
 	}
 	for _, t := range candidates {
 		if t.key() == upgraded.Key {
-			upgraded.Name, upgraded.Named = t.oldName(), t.named
+			upgraded.Name, upgraded.Given = t.oldName(), when(t.named, t.name)
 		}
 	}
-	r := newRecord(dir, markSuffix+name, state{})
+	r := &record{path: filepath.Join(dir, hash(markSuffix+name))}
 	if err := r.update(func(s *state) { *s = upgraded }); err != nil {
 		return err
 	}

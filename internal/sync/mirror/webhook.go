@@ -104,14 +104,14 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return e.isFrom(t) && (e.isAt(t, e.path) || e.isAt(t, e.from)) })
 	for _, t := range targets {
 		atPath := (e.isAt(t, e.path) || e.isAt(t, e.from)) && (e.isFrom(t) || !ownHostOnly)
-		meant := atPath || (e.isFrom(t) && e.hasID(t.record.get().Host))
+		meant := atPath || (e.isFrom(t) && e.hasID(t.record.get()))
 		if t.listed != nil && e.id != "" && e.id != t.listed.id() {
 			meant = false // It is about another repository, which has or had this one's path.
 		}
 		if meant {
-			err = errors.Join(err, t.record.hear(e, t))
+			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, s, time.Now().UnixMilli()) }))
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
-			_, _ = m.followVisibility(ctx, t.record, t.identity())
+			_ = m.follow(ctx, t, closing)
 		}
 		if meant || e.mayConcern(t) {
 			concerned++

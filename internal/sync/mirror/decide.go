@@ -1,0 +1,177 @@
+package mirror
+
+import (
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
+)
+
+// facts is all that is known about one repository, and decide is a pure function of it.
+//
+// Bringing a repository in step is a loop. decide returns the state to save and one action. The step saves the state,
+// performs the action, adds its outcome to the facts, and asks again. An action is a question, a write or the end.
+// Questions cost requests to the host, so decide asks only those whose answers matter.
+//
+// Each call goes through the rules from the first, and stops at the first that wants something done. So the order of
+// the rules is the safety argument: nothing is pushed while an earlier rule has work, and the rule that makes a closed
+// repository private comes before all that fetch or push. It runs again after every answer.
+//
+// The facts can go out of date in two ways. The server's repository may change, and then a write fails, since each names
+// the version or the commit that it was decided from. Or a webhook may change the record, and then the state isn't saved.
+// Either way the step starts again with no answers, since what was fetched before a webhook can't disprove it.
+type facts struct {
+	// target is what a source lists. For a repository that has left, only its from is set.
+	target target
+	// name is the repository's on the server, and origin the one that it should have there.
+	name   string
+	origin api.Origin
+	// public is --public, and takeOver says that --repo has yet to have its effect.
+	public, takeOver bool
+	// syncs are the ids of the mirror's sources.
+	syncs []string
+
+	known state
+	// repo is the server's repository of that name, or nil.
+	repo *api.Repo
+	// epoch is the cluster's, and now is in Unix milliseconds.
+	epoch, now int64
+
+	// The rest are the outcomes of this step's actions, and are nil or zero before those.
+	fetched  *fetched
+	access   map[string]verdict
+	relisted *forge.Repo
+	proofs   map[proof]bool
+	// changedFrom is the repository before the last change, which gave it the version changedTo.
+	changedFrom *api.Repo
+	changedTo   string
+	renameErr   error
+	pushed      *pushed
+}
+
+// fetched is the outcome of fetch. head is "" if the source has no branch, or can't be reached.
+type fetched struct {
+	head string
+	err  error
+}
+
+// verdict is the outcome of tryAccess. err is why the host gave none.
+type verdict struct {
+	access forge.Access
+	err    error
+}
+
+// pushed is the outcome of push.
+type pushed struct {
+	origin           api.Origin
+	commit, ancestor string
+}
+
+// action is one of the types below.
+type action any
+
+// Questions.
+type (
+	// fetch brings the clone up to date, or reads a folder's HEAD.
+	fetch struct{}
+	// tryAccess asks for a URL with no login.
+	tryAccess struct{ url string }
+	// relist asks the organisation's host what is at the target's path now.
+	relist struct{}
+	// proof asks whether a claim about the target is true.
+	proof struct {
+		claim claim
+		// commit is what the claim is about, and ancestor an early one in its history, if any is known.
+		commit, ancestor string
+	}
+)
+
+type claim int
+
+const (
+	// holds says that the target has the commit.
+	holds claim = iota
+	// continues says that it has that or shares history with it, as after a force-push.
+	continues
+	// mayTake says that a push would take the server's repository from the source that it has.
+	mayTake
+	// isUnseen says that it isn't withheld, and that no private or deleted repository may be it.
+	isUnseen
+)
+
+// Writes.
+type (
+	// change sets the repository's visibility and origin. why is for the log, if that makes it private or public.
+	change struct {
+		public bool
+		origin api.Origin
+		why    string
+	}
+	// rename gives it a name and an origin. The step goes on if the name is taken.
+	rename struct {
+		name   string
+		origin api.Origin
+	}
+	// describe gives it the settings that its host decides.
+	describe struct {
+		stars          int
+		fork, archived bool
+		links          api.WebURL
+	}
+	// push sends the fetched commit. public and notes count only if that creates the repository.
+	push struct {
+		public bool
+		notes  api.Notes
+	}
+	// empty removes its files, and keeps its settings.
+	empty struct{}
+	// remove deletes it. The server remembers that, so --public doesn't apply to its return.
+	remove struct{}
+)
+
+// Ends.
+type (
+	// finish ends the step. Without an error, the repository is in step.
+	finish struct{ err error }
+	// discard removes the clone of a repository that is no longer mirrored.
+	discard struct{}
+	// forget deletes the repository and its record without a trace, so it is new if it returns.
+	forget struct{}
+)
+
+// rule returns an action, or nil if it is satisfied. It may change known, but only in a way that it would leave as it is the next time.
+type rule func(*facts) action
+
+var (
+	// mirroring brings a target in step.
+	mirroring = []rule{
+		rememberPush, followRename, followGates, fetchSource, obeyDeletion, tryAsStranger, endOutage,
+		requireFetch, confirmListing, requireSameRepository, pushCommit, copyListing,
+	}
+	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
+	renaming = []rule{followRename}
+	closing  = []rule{followGates}
+
+	// withdrawing is for a repository that has left its source.
+	withdrawing = []rule{skipWithdrawn, hideUnlisted, withdraw}
+	// holding is for one that seems to have left, together with too many others. watching is for one whose source can't be read.
+	holding  = []rule{skipWithdrawn, hideUnlisted, followGates, tryFormerURL}
+	watching = []rule{skipWithdrawn, followGates, tryFormerURL}
+)
+
+// decide returns the state to save, and then the action to perform.
+func decide(f facts, rules []rule) (state, action) {
+	for _, apply := range rules {
+		if next := apply(&f); next != nil {
+			return f.known, next
+		}
+	}
+	return f.known, finish{f.renameErr}
+}
+
+// prove returns whether a claim is true, or else the question that will tell.
+func (f *facts) prove(p proof) (bool, action) {
+	isTrue, isAnswered := f.proofs[p]
+	if !isAnswered {
+		return false, p
+	}
+	return isTrue, nil
+}

@@ -1,0 +1,165 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+)
+
+func (m *Mirror) pass() {
+	if err := m.learnEpoch(m.jobs.ctx); err != nil {
+		m.config.Log.Debug("can't tell the cluster's epoch", "error", err)
+	}
+	// Deletions and renames go first, since they free names that new repositories may want.
+	m.withdrawDeparted(m.listSources(m.sources))
+	if m.renameAll() {
+		m.withdrawDeparted(m.listSources(nil)) // What looked like one repository is one that has left, and a new one.
+	}
+	// The longest unchecked go first, or a host's rate limit would stop each pass at the same repository.
+	targets := slices.SortedStableFunc(slices.Values(m.plan.Load().targets), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
+	byHost := map[string][]*record{}
+	for _, t := range targets {
+		byHost[t.remote.address()] = append(byHost[t.remote.address()], t.record)
+	}
+	for host, records := range byHost {
+		m.jobs.pollHost(host, m.latestJobs(records))
+	}
+}
+
+func (m *Mirror) learnEpoch(ctx context.Context) error {
+	// Only a snapshot gives it while shards are down. This search concerns none.
+	answer, err := m.config.Client.Search(ctx, api.SearchRequest{Query: "repo:spur-sync/none"})
+	if err != nil {
+		return err
+	}
+	_, rest, _ := strings.Cut(answer.Snapshot, "-")
+	number, _, _ := strings.Cut(rest, "-")
+	epoch, err := strconv.ParseInt(number, 10, 64)
+	if err == nil {
+		m.clusterEpoch.Store(epoch)
+	}
+	return err
+}
+
+// latestJobs yields a job for each record that still has a target when its turn comes. A slow host's turns outlast their pass.
+func (m *Mirror) latestJobs(records []*record) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		for _, r := range records {
+			if t, isListed := m.plan.Load().targetOf[r]; isListed && !yield(m.syncJob(t)) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Mirror) syncJob(t target) job {
+	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error {
+		began := time.Now()
+		err := m.follow(ctx, t, mirroring)
+		t.from.health.noteCheck(cmp.Or(t.record.get().Name, t.name), began, err)
+		return err
+	}}
+}
+
+// renameAll renames what can be, and reports whether a target has proved not to be the repository of its record.
+func (m *Mirror) renameAll() (idReused bool) {
+	var renames []job
+	for _, t := range m.plan.Load().targets {
+		if isRenamed(t, t.record.get(), t.repo) {
+			renames = append(renames, job{record: t.record, do: func(ctx context.Context) error {
+				_ = m.follow(ctx, t, renaming) // The target's own job tries again, and logs why.
+				return nil
+			}})
+		}
+	}
+	m.jobs.finish(renames)
+	return slices.ContainsFunc(renames, func(j job) bool { return j.record.get().Key == "" })
+}
+
+// withdrawDeparted makes a new plan, and deals with the repositories that no source has. Each source is judged alone.
+func (m *Mirror) withdrawDeparted(listed []target) {
+	err := m.planWithServer(m.jobs.ctx, listed)
+	gone := m.goneBySource()
+	orgs := slices.DeleteFunc(slices.Clone(m.sources), func(s *source) bool { return s.org == nil || s.err != nil })
+	if err == nil && slices.ContainsFunc(orgs, func(s *source) bool { return len(gone[s]) > 0 }) {
+		// A listing can skip a repository when its pages shift, or when it moves to an organisation that was listed earlier.
+		again := m.listSources(orgs)
+		err = m.planWithServer(m.jobs.ctx, append(again, skipped(listed, again)...))
+		gone = m.goneBySource()
+	}
+	if err != nil {
+		m.fail("deleting nothing in this pass", err)
+		clear(gone)
+	}
+	var jobs []job
+	for _, from := range m.sources {
+		rules, doubt := judgeSource(from, gone[from], m.config.MaxDelete)
+		from.health.noteSource(doubt)
+		if doubt != nil {
+			m.fail("deleting nothing of "+from.label, doubt)
+		}
+		for _, f := range gone[from] {
+			jobs = append(jobs, job{record: f.target.record, name: f.known.Name, origin: f.known.Key, do: func(ctx context.Context) error {
+				err := m.follow(ctx, f.target, rules)
+				if doubt == nil && f.repo != nil {
+					from.health.noteWithdrawal(f.repo.Name, err)
+				}
+				return err
+			}})
+		}
+	}
+	m.jobs.finish(jobs)
+}
+
+// judgeSource returns the rules for the repositories that a source no longer lists, and why it isn't believed, if it isn't.
+func judgeSource(from *source, gone []facts, maxDelete int) ([]rule, error) {
+	var pushed []string
+	for _, f := range gone {
+		if f.hasPushed() {
+			pushed = append(pushed, f.repo.Name)
+		}
+	}
+	switch {
+	case from.err != nil:
+		return watching, from.err
+	case len(from.targets) == 0:
+		return holding, fmt.Errorf("%s lists no repository; check that the token can read them", from.label)
+	case len(pushed) > maxDelete:
+		return holding, fmt.Errorf("%d repositories have left their list, folder or organisation, such as %s; none is deleted until --max-delete is at least that",
+			len(pushed), slices.Min(pushed))
+	}
+	return withdrawing, nil
+}
+
+// goneBySource lists the plan's departures that have yet to be dealt with.
+func (m *Mirror) goneBySource() map[*source][]facts {
+	gone := map[*source][]facts{}
+	for _, t := range m.plan.Load().departed {
+		f := m.factsOf(t)
+		if (f.isWithdrawn() && !f.lacksHeldNote()) || t.from.single {
+			continue
+		}
+		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
+		if _, err := os.Lstat(f.known.Path); f.known.Path != "" && !errors.Is(err, fs.ErrNotExist) {
+			if f.repo != nil && t.from.err == nil {
+				m.config.Log.Warn(errLeftOut.Error(), "repo", f.repo.Name, "path", f.known.Path)
+				t.from.health.noteCheck(f.repo.Name, time.Time{}, errLeftOut)
+			}
+			continue
+		}
+		gone[t.from] = append(gone[t.from], f)
+	}
+	return gone
+}
+
+var errLeftOut = errors.New("its folder is now left out, or is no repository, so it isn't updated; give its path, or use 'spur repo delete'")

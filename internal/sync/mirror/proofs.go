@@ -1,0 +1,165 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// check finds out whether a claim about the target is true.
+func (s *step) check(ctx context.Context, p proof) (bool, error) {
+	switch p.claim {
+	case holds:
+		return s.stillHas(ctx, p.commit)
+	case continues:
+		return s.continues(ctx, p.commit, p.ancestor)
+	case mayTake:
+		return s.id.Check(ctx, s.config.Client, s.repo) == nil, nil
+	}
+	reason, err := s.whyNotPublic(ctx)
+	if reason != "" {
+		s.config.Log.Warn("--public doesn't apply, since "+reason+howToOpen, "repo", s.name)
+	}
+	return reason == "", err
+}
+
+// local is the target's folder or clone, which the fetch has found to be a repository.
+func (s *step) local() git.Repo {
+	repo, _ := git.Find(s.target.latest())
+	return repo
+}
+
+func (s *step) stillHas(ctx context.Context, commit string) (bool, error) {
+	switch {
+	case strings.Trim(commit, "0") == "", s.fetched != nil && s.fetched.head == commit:
+		return true, nil
+	case s.target.path != "":
+		return s.local().HasCommit(ctx, commit), nil
+	}
+	return s.target.clone().remoteHas(ctx, commit)
+}
+
+// continues tells a push or a force-push from another repository, which has neither the last commit nor any before it.
+func (s *step) continues(ctx context.Context, last, ancestor string) (bool, error) {
+	if s.local().SharesHistory(ctx, s.fetched.head, last) {
+		return true, nil
+	}
+	if has, err := s.stillHas(ctx, last); has || err != nil || ancestor == "" {
+		return has, err
+	}
+	found, err := s.ancestors(ctx, []string{ancestor})
+	return len(found) > 0, err
+}
+
+// ancestors returns those of the commits that are in the whole history of the target.
+func (s *step) ancestors(ctx context.Context, commits []string) ([]string, error) {
+	if s.fetched.head == "" || len(commits) == 0 {
+		return nil, nil
+	}
+	found, err := s.local().Ancestors(ctx, s.fetched.head, commits)
+	if err != nil || len(found) == len(commits) || s.target.path != "" || !s.local().IsShallow(ctx) {
+		return found, err
+	}
+	return s.target.clone().remoteAncestors(ctx, commits)
+}
+
+// ancestorAfter returns the record's Ancestor after a push. It stays for as long as it can, and so grows older.
+func (s *step) ancestorAfter(ctx context.Context, result gitpush.Result) string {
+	known := s.known
+	if result.IsOf("") {
+		return ""
+	}
+	isProved := known.Commit == result.Commit || s.proofs[proof{continues, known.Commit, known.Ancestor}]
+	if known.Ancestor != "" && (isProved || s.local().SharesHistory(ctx, known.Commit, result.Commit)) {
+		return known.Ancestor
+	}
+	oldest, _ := s.local().Oldest(ctx, result.Commit) // Without one, a force-push has one proof less.
+	return oldest
+}
+
+// secrets is what a pass knows of the repositories that are private or deleted. One that comes back under another name must not be published.
+type secrets struct {
+	deleted []api.FormerName
+	// byCommit has all their names by their last commits. moved has those of this mirror's that have left or
+	// been renamed on their host, by each of their known commits, and by their keys, names and new paths in lower case.
+	byCommit, moved map[string]string
+}
+
+func (s *secrets) add(repo api.Repo) {
+	if last := gitpush.LastCommit(&repo); last != "" && !repo.Public {
+		s.byCommit[last] = repo.Name
+	}
+}
+
+func (s *secrets) addMoved(known state) {
+	for _, sign := range []string{known.Commit, known.Ancestor, known.Key, known.Name, known.News.MovedTo} {
+		s.moved[strings.ToLower(sign)] = known.Name
+	}
+}
+
+// whyNotPublic returns "" for code that is new to Spur.
+func (s *step) whyNotPublic(ctx context.Context) (string, error) {
+	if t := s.target; t.isFound {
+		if reason := gitpush.WhyWithheld(ctx, t.path, t.isNested); reason != "" {
+			return reason, nil
+		}
+	}
+	name, err := s.wasPrivateAs(ctx)
+	if name == "" {
+		return "", err
+	}
+	return "it may be " + name + ", which was private or deleted", err
+}
+
+// wasPrivateAs returns the name of a private or deleted repository that the target may be, or "".
+func (s *step) wasPrivateAs(ctx context.Context) (string, error) {
+	secrets, t := s.plan.Load().secrets, s.target
+	if secrets == nil {
+		return "", errors.New("it waits for a pass that can compare it with the server's private repositories")
+	}
+	// Those under its own name include any since the pass read the rest.
+	recent, err := s.readDeletions(ctx, s.name)
+	if err != nil {
+		return "", err
+	}
+	for _, former := range slices.Concat(recent, secrets.deleted) {
+		if strings.EqualFold(former.Name, s.name) || gitpush.MayBe(former.Origin, s.origin) {
+			return former.Name, nil
+		}
+	}
+	for _, sign := range []string{t.key(), s.name, t.hostPath()} {
+		if name := secrets.moved[strings.ToLower(sign)]; name != "" {
+			return name, nil
+		}
+	}
+	names := maps.Clone(secrets.moved)
+	maps.DeleteFunc(names, func(sign, _ string) bool { return !git.IsID(sign) })
+	if t.listed == nil {
+		// It has no id to tell by. One that has moved may still be listed at its old path, which is a link or redirects.
+		maps.Copy(names, secrets.byCommit)
+	}
+	found, err := s.ancestors(ctx, slices.Collect(maps.Keys(names)))
+	if len(found) == 0 {
+		return "", err
+	}
+	return names[found[0]], err
+}
+
+// readDeletions reads those under one name, or all if it is "".
+func (m *Mirror) readDeletions(ctx context.Context, name string) (deleted []api.FormerName, _ error) {
+	for former, err := range m.config.Client.FormerNames(ctx, name) {
+		if err != nil {
+			return nil, err
+		}
+		if former.Deleted {
+			deleted = append(deleted, former)
+		}
+	}
+	return deleted, nil
+}

@@ -1,0 +1,244 @@
+package mirror
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+var (
+	errIDReused  = errors.New("it has the id of another repository, but neither its time of creation nor its commit")
+	errPathTaken = errors.New("another repository has taken its path since the last listing")
+)
+
+func rememberPush(f *facts) action {
+	if f.pushed != nil {
+		f.known.Key, f.known.Name, f.known.Standing = f.target.key(), f.name, ""
+		f.known.Origin, f.known.Commit, f.known.Ancestor = f.pushed.origin, f.pushed.commit, f.pushed.ancestor
+		f.known.Origin.Notes = api.Notes{}
+	}
+	return nil
+}
+
+// isRenamed reports a repository that its host lists under another path than before. Any other name is the admin's choice.
+func isRenamed(t target, known state, repo *api.Repo) bool {
+	if t.listed == nil || repo == nil || repo.Name == t.listed.name || !repo.Origin.HasSameID(t.place()) {
+		return false
+	}
+	return repo.Origin.Place != t.remote.key() || cmp.Or(known.ListedAs, t.listed.name) != t.listed.name
+}
+
+// followRename hands a repository's readers to whatever is at the new path, so it needs proof. An id alone is no proof: a host that is
+// restored from its backup gives out again the ids that it has forgotten. With equal times of creation it is. Otherwise the target must hold the commit.
+func followRename(f *facts) action {
+	if f.known.Key == "" {
+		return finish{errIDReused}
+	}
+	if f.renameErr != nil || !isRenamed(f.target, f.known, f.repo) {
+		return nil
+	}
+	origin := f.repo.Origin
+	isSame := (origin.Created != 0 && f.origin.Created != 0) || origin.Place == f.origin.Place
+	// A fork holds its original's commits.
+	if !isSame && !f.target.listed.Fork && !gitpush.IsBlank(f.repo) {
+		var question action
+		isSame, question = f.prove(proof{claim: holds, commit: f.repo.AcknowledgedCommit})
+		if question != nil {
+			return question
+		}
+	}
+	if !isSame {
+		f.known.Key, f.known.Name, f.known.Origin = "", f.name, origin
+		return finish{errIDReused}
+	}
+	origin.Place = f.origin.Place
+	if origin.Sync != "" {
+		origin.Sync, origin.Runner = f.origin.Sync, f.origin.Runner
+	}
+	f.known.ListedAs = f.repo.Name // If the new name is taken, this has a later pass try again.
+	return rename{f.target.listed.name, origin}
+}
+
+func fetchSource(f *facts) action {
+	if f.fetched == nil {
+		return fetch{}
+	}
+	return nil
+}
+
+func requireFetch(f *facts) action {
+	if f.fetched.err != nil {
+		return finish{f.fetched.err}
+	}
+	return nil
+}
+
+// obeyDeletion acts on a webhook's word that the repository is deleted.
+func obeyDeletion(f *facts) action {
+	answers := f.fetched.err == nil
+	switch f.known.News.Fate {
+	case setAside:
+		return deleteWithHost(f, retired)
+	case retired:
+		// It stays out of the index until it is restored, or changes.
+		if !answers || f.fetched.head == f.known.Commit {
+			return finish{}
+		}
+	case deleted:
+		if !answers {
+			return deleteWithHost(f, "")
+		}
+		// An old event can be delivered again. Or another repository has the path by now.
+		isAlive, question := f.prove(proof{claim: holds, commit: f.known.Commit})
+		if question != nil {
+			return question
+		}
+		if !isAlive {
+			return deleteWithHost(f, "")
+		}
+	}
+	f.known.News.Fate = ""
+	return nil
+}
+
+func deleteWithHost(f *facts, then fate) action {
+	if f.repo != nil && f.recordedOrigin().Place == f.origin.Place && !f.repo.Origin.HasOtherID(f.origin) {
+		return remove{}
+	}
+	f.known.Name, f.known.Commit = f.name, cmp.Or(f.fetched.head, f.known.Commit)
+	f.known.Origin, f.known.Ancestor, f.known.Replaces = api.Origin{}, "", ""
+	f.known.News = news{Fate: then, Events: f.known.News.Events}
+	if f.fetched.err != nil {
+		return discard{}
+	}
+	return obeyDeletion(f)
+}
+
+// recordedOrigin is that of the server's repository, which must exist. One that was pushed before the server kept sources is at the target's place.
+func (f *facts) recordedOrigin() api.Origin {
+	if f.repo.Source == "" && f.known.Standing == sourceless {
+		return api.Origin{Place: f.origin.Place}
+	}
+	return f.repo.Origin
+}
+
+// confirmListing asks the host again before a new commit goes to readers of the old one. Since the
+// listing, the repository may have turned private, or another may have taken its path.
+func confirmListing(f *facts) action {
+	listed := f.target.onHost()
+	// A first import would use up the host's rate limit, and has no readers yet.
+	isNew := f.repo == nil && f.known.Name == "" && !f.target.isOld
+	isUnchanged := f.repo != nil && (f.fetched.head == "" || f.fetched.head == f.repo.AcknowledgedCommit)
+	switch {
+	case listed == nil || isNew || isUnchanged || f.pushed != nil:
+		return nil
+	case f.relisted == nil:
+		return relist{}
+	case f.relisted.ID != listed.ID || f.relisted.Created != listed.Created:
+		return finish{errPathTaken}
+	}
+	f.known.Host.see(f.relisted.Private, f.now)
+	return followGates(f)
+}
+
+// requireSameRepository checks whether the target's place still holds the repository that was pushed from
+// there. If it doesn't, the server is told so, and every pusher refuses it until the user has decided.
+func requireSameRepository(f *facts) action {
+	if origin, inDoubt := f.doubts(); inDoubt {
+		if !origin.HasOtherID(f.origin) {
+			isSame, question := f.isSame()
+			if question != nil {
+				return question
+			}
+			if isSame {
+				f.known.News.Doubt = ""
+				return nil
+			}
+			origin.HostID, origin.Created = "", 0
+		}
+		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
+		origin.Former = true
+		return change{origin: origin, why: "private, as another repository has its path"}
+	}
+	if f.target.listed == nil && f.pushed == nil {
+		f.known.News.Doubt, f.known.News.MovedTo = "", ""
+	}
+	return nil
+}
+
+// doubts returns the origin of a repository that came from the target's place, and whether another may have taken that since.
+func (f *facts) doubts() (origin api.Origin, inDoubt bool) {
+	if f.repo == nil || f.takeOver || f.pushed != nil {
+		return origin, false
+	}
+	origin = f.recordedOrigin()
+	// An organisation's own targets always have an id. A URL has one only while it is listed, so the server must remember a refusal.
+	idTells := origin.HasSameID(f.origin) || (origin.HostID != "" && f.target.listed != nil)
+	return origin, origin.Place == f.origin.Place && !origin.Former && !idTells
+}
+
+// isSame asks for the indexed commit itself where a webhook or an absence gave cause for doubt, since a
+// fork may have taken the path. Otherwise any shared history will do, and none is needed if no one would gain.
+func (f *facts) isSame() (bool, action) {
+	known, last := f.known, gitpush.LastCommit(f.repo)
+	switch {
+	case f.target.listed != nil:
+	case known.News.Doubt == replaced:
+		return false, nil
+	case known.Standing == left && gitpush.IsBlank(f.repo):
+		return f.prove(proof{claim: holds, commit: cmp.Or(last, known.Commit)}) // Earlier releases emptied it with no note.
+	case known.News.Doubt == created || known.News.MovedTo != "":
+		return f.prove(proof{claim: holds, commit: cmp.Or(last, f.repo.AcknowledgedCommit)})
+	}
+	switch {
+	case len(f.repo.Readers) == 0 && (!f.repo.Public || f.isOpenToAll()):
+		return true, nil
+	case last == "":
+		return known.Name != "" || !gitpush.HasLostItsCommit(f.repo), nil
+	case f.fetched.head == "" || f.fetched.head == last:
+		return true, nil
+	case last == known.Commit:
+		return f.prove(proof{claim: continues, commit: last, ancestor: known.Ancestor})
+	}
+	return f.prove(proof{claim: continues, commit: last})
+}
+
+// pushCommit holds a commit back from the public until a stranger has been seen to reach it, unless the admin has opened what is closed.
+func pushCommit(f *facts) action {
+	if f.pushed != nil {
+		return nil
+	}
+	reliesOnRemote := f.isNewUnderPublic() || (f.repo != nil && f.repo.Public && f.repo.Origin.Closed == 0)
+	if err := f.undecided(); err != nil && reliesOnRemote {
+		return finish{err}
+	}
+	if f.isNewUnderPublic() && f.isOpenToAll() {
+		isPublic, question := f.prove(proof{claim: isUnseen})
+		if question != nil {
+			return question
+		}
+		if isPublic {
+			return push{public: true}
+		}
+	}
+	notes, _ := f.known.notes(api.Notes{}, f.epoch, f.now)
+	return push{notes: notes}
+}
+
+// copyListing gives the server's repository the settings that the host decides.
+func copyListing(f *facts) action {
+	listed, repo := f.target.listed, f.repo
+	if listed == nil || repo == nil || !repo.Origin.HasSameID(f.origin) {
+		return nil
+	}
+	if f.renameErr == nil {
+		f.known.ListedAs = listed.name
+	}
+	wanted := describe{listed.Stars, listed.Fork, listed.Archived, f.target.webURL()}
+	if wanted != (describe{repo.Stars, repo.Fork, repo.Archived, repo.WebURL}) {
+		return wanted
+	}
+	return nil
+}
