@@ -16,6 +16,7 @@ const (
 	GiteaLink           = "/src/commit/{commit}/{path}?display=source#L{line}"
 	bitbucketLink       = "/src/{commit}/{path}#lines-{line}"
 	bitbucketServerLink = "/browse/{path}?at={commit}#{line}"
+	gitilesLink         = "/+/{commit}/{path}#{line}"
 )
 
 var (
@@ -35,8 +36,10 @@ func WebURLOf(remote string) api.WebURL {
 	}
 	address, name := site.String(), site.Hostname()
 	switch {
-	case strings.Contains(site.Path, "/_git/"), strings.HasSuffix(name, "dev.azure.com"):
-		return "" // Azure DevOps names lines in another way.
+	case strings.Contains(site.Path, "/_git/"), strings.HasSuffix(name, "dev.azure.com"), strings.HasPrefix(name, "git-codecommit."), strings.Contains(name, "gerrit"):
+		return "" // Their pages can't be told from the URL, or name lines in another way.
+	case strings.HasSuffix(name, ".googlesource.com"):
+		address += gitilesLink
 	case name == "bitbucket.org":
 		address += bitbucketLink
 	case bitbucketServerPath.MatchString(site.Path):
@@ -109,7 +112,7 @@ func siteOfSSH(host, path string) *url.URL {
 
 // IsGuess reports whether links are exactly what WebURLOf makes of their own address.
 func IsGuess(links api.WebURL) bool {
-	for _, form := range []string{GitLabLink, GitHubLink, GiteaLink, bitbucketLink, bitbucketServerLink} {
+	for _, form := range []string{GitLabLink, GitHubLink, GiteaLink, bitbucketLink, bitbucketServerLink, gitilesLink} {
 		address, found := strings.CutSuffix(string(links), form)
 		if !found {
 			continue

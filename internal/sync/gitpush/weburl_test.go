@@ -10,6 +10,8 @@ import (
 
 func TestWebURLOf(t *testing.T) {
 	for remote, want := range map[string]string{
+		"https://go.googlesource.com/x/tools":               "https://go.googlesource.com/x/tools/+/C/a.go#7",
+		"https://gerrit.example.com/a/tools/lint":           "",
 		"git@github.com:acme/api.git":                       "https://github.com/acme/api/blob/C/a.go?plain=1#L7",
 		"https://ann:secret@git.example.com/acme/api/":      "https://git.example.com/acme/api/blob/C/a.go?plain=1#L7",
 		"ssh://git@gitlab.example.com:2222/a/b/c.git":       "https://gitlab.example.com/a/b/c/-/blob/C/a.go?plain=1#L7",

@@ -296,7 +296,7 @@ func (m *matching) adoptLeftover(repo *api.Repo) *pair {
 	}); p != nil {
 		return p
 	}
-	if from.single || gitpush.IsElsewhere(origin.Place) || (origin.Runner == "" && gitpush.IsBlank(repo)) {
+	if from.keepsAll() || gitpush.IsElsewhere(origin.Place) || (origin.Runner == "" && gitpush.IsBlank(repo)) {
 		return nil
 	}
 	p := &pair{was: blank, known: blank}

@@ -146,7 +146,7 @@ func (m *Mirror) goneBySource() map[*source][]facts {
 	gone := map[*source][]facts{}
 	for _, t := range m.plan.Load().departed {
 		f := m.factsOf(t)
-		if (f.isWithdrawn() && !f.lacksHeldNote()) || t.from.single {
+		if (f.isWithdrawn() && !f.lacksHeldNote()) || t.from.keepsAll() {
 			continue
 		}
 		// A folder that is still there, but doesn't read as a repository, may only be unreadable.

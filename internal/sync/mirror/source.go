@@ -113,6 +113,9 @@ func (s *source) read() {
 	}
 }
 
+// keepsAll reports a source that lists all that it has ever had.
+func (s *source) keepsAll() bool { return s.single && s.err == nil }
+
 // syncName is the name under which it reports to the server.
 func (s *source) syncName() string { return s.id + *s.runner.Load() }
 

@@ -51,3 +51,17 @@ func TestWhatHasMovedToAListThatFailsIsKept(t *testing.T) {
 		require.Equal(t, files{"f": "o/b"}, w.spur.Files("o/b"))
 	}
 }
+
+func TestADamagedRecordStopsOnlyItsSourceAndKeepsNothingPublic(t *testing.T) {
+	w := newWorld(t)
+	w.config.Public, w.config.Sources = true, []string{w.url + "/o/a"}
+	w.repo("o/a", files{"f": "a"})
+	w.pass()
+	w.editRecords(func(fields map[string]any) { fields["format"] = "damaged" })
+
+	w.closeHost()
+	w.config.Sources = append(w.config.Sources, "file://"+w.repo("o/b", files{"f": "b"}).Path)
+	require.Error(t, w.once())
+	require.False(t, w.isPublic("o/a"))
+	require.Equal(t, files{"f": "b"}, w.spur.Files("o/b"))
+}
