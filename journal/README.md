@@ -86,6 +86,8 @@ Bugs have [an index of their own](bugs/README.md).
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
 | [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
+| [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
+| [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
 | [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |

@@ -5,6 +5,11 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [A mirror that couldn't reach its source said "up to date"](../stale-mirrors.md)
+- [One source's trouble stopped the others](one-source-stops-the-others.md)
+- [A mirror over ssh stayed public when its host closed it](ssh-mirror-stays-public.md)
+- [A branch with a Unicode space in its name was taken for none](unicode-space-in-a-branch.md)
+- [`spur sync` ignored `Retry-After`, new tokens and passing failures](sync-ignores-its-hosts-answers.md)
 - [A full disk panicked the catalog](full-disk-panics-the-catalog.md)
 - [A child of `spur up` couldn't restart while something held its port](taken-port-stops-a-child.md)
 - [A leader that was cut off from a store that takes seconds kept the lead](no-relief-on-a-store-that-takes-seconds.md)
