@@ -37,8 +37,7 @@ func Handler(spur http.Handler, version string) http.Handler {
 		JSONResponse:                 true,
 		MaxRequestBodyBytes:          maxRequest,
 		PropagateRequestCancellation: true,
-		// The check would refuse every request from a reverse proxy on the same machine, and
-		// guards nothing here: a caller gets only what the API gives to the same Host and token.
+		// The gateway checks Host for all its routes, and knows the names of a reverse proxy, which this check would refuse.
 		DisableLocalhostProtection: true,
 	}))
 }

@@ -42,6 +42,7 @@ type gatewayFlags struct {
 	jwt                  gateway.JWTConfig
 	stopNotice           time.Duration
 	trustedProxies       string
+	publicURL            string
 	inherited            bool
 }
 
@@ -78,7 +79,10 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
 	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
 	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
-	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that names its user, such as preferred_username for Gitea and GitLab")
+	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that holds its user's id, which must never be given to anyone else")
+	// It makes every address refuse other sites' names, and lets a proxy on loopback pass its own. It is off because Spur can't know the
+	// name. Turn it on whenever users reach Spur by one. See journal/bugs/another-site-reads-by-rebinding.md.
+	flags.StringVar(&f.publicURL, "public-url", "", "the `URL` at which users reach Spur; requests for other sites' names are refused")
 	// It gives each caller behind a proxy a share of their own. It is off because anyone else could forge X-Forwarded-For. Turn it on behind a
 	// load balancer, with that one's addresses. Its gain wasn't measured; journal/pressure.md tells how callers are told apart.
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
@@ -98,6 +102,10 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.TrustedProxies, err = gateway.ParseProxies(f.trustedProxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxies: %w", err)
+	}
+	cfg.Names, err = f.hostNames(p.Addr)
+	if err != nil {
+		return err
 	}
 	if f.jwt.KeysURL != "" {
 		cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwt, p.Log)
@@ -148,6 +156,31 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		})
 		return server.Serve(ctx, listener, secure, f.stopNotice)
 	})
+}
+
+// checkPublic lets a supervisor refuse the flags with which its gateway would never start.
+func (f *gatewayFlags) checkPublic() error {
+	if _, err := f.hostNames(""); err != nil || f.jwt.KeysURL == "" {
+		return err
+	}
+	return f.jwt.Check()
+}
+
+// hostNames takes the address that the process advertises.
+func (f *gatewayFlags) hostNames(advertised string) (names gateway.HostNames, err error) {
+	// A name that can't be had is "", which matches nothing.
+	machine, _ := os.Hostname()
+	advertisedHost, _, _ := net.SplitHostPort(advertised)
+	listeningHost, _, _ := net.SplitHostPort(f.http)
+	names.Own = []string{machine, advertisedHost, listeningHost}
+	if f.publicURL == "" {
+		return names, nil
+	}
+	names.Public, err = gateway.ParsePublicURL(f.publicURL)
+	if err != nil {
+		return names, fmt.Errorf("--public-url: %w", err)
+	}
+	return names, nil
 }
 
 func (f *gatewayFlags) listen() (net.Listener, error) {

@@ -24,6 +24,7 @@ type superviseFlags struct {
 	timing       timingFlags
 	store        storeFlags
 	logs         logFlags
+	gateway      gatewayFlags
 }
 
 func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
@@ -32,7 +33,7 @@ func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
 	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
 	addEtcdFlags(flags, new(etcd.Config))
 	addCacheFlag(flags, new(uint32))
-	new(gatewayFlags).addPublic(cmd)
+	f.gateway.addPublic(cmd)
 	f.timing.add(flags)
 	f.store.add(flags)
 	f.logs.add(flags)
@@ -58,6 +59,9 @@ func (f *superviseFlags) newFamily(flags *pflag.FlagSet, secretFile string) (*fa
 		return nil, errors.New("--restart-after can't be negative")
 	}
 	if err := f.timing.validate(); err != nil {
+		return nil, err
+	}
+	if err := f.gateway.checkPublic(); err != nil {
 		return nil, err
 	}
 	if _, err := f.store.open(); err != nil {

@@ -33,7 +33,7 @@ func addressOf(r *http.Request, proxies []netip.Prefix) string {
 	hops := strings.Split(strings.Join(r.Header["X-Forwarded-For"], ","), ",")
 	for _, hop := range slices.Backward(hops) {
 		client, ok := parseAddress(strings.TrimSpace(hop))
-		if !ok || !slices.ContainsFunc(proxies, func(proxy netip.Prefix) bool { return proxy.Contains(from) }) {
+		if !ok || !isAmong(from, proxies) {
 			break
 		}
 		from = client
@@ -42,6 +42,10 @@ func addressOf(r *http.Request, proxies []netip.Prefix) string {
 		return netip.PrefixFrom(from, subscriberBits).Masked().String()
 	}
 	return from.String()
+}
+
+func isAmong(addr netip.Addr, ranges []netip.Prefix) bool {
+	return slices.ContainsFunc(ranges, func(r netip.Prefix) bool { return r.Contains(addr) })
 }
 
 // parseAddress takes an address with or without a port.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -77,11 +78,19 @@ func (s *Server) identifyToken(c *call, token string) (*verifiedJWT, error) {
 		return nil, nil
 	}
 	verified, err := s.cfg.JWT.verify(c.r.Context(), token)
+	if errors.Is(err, errStaleKeys) {
+		return nil, errKeysUnavailable()
+	}
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnauthenticated, tokenHint, "the JWT is refused: %.200s", err.Error())
 	}
 	c.caller = &wire.Credentials{User: verified.user}
 	return verified, nil
+}
+
+// errKeysUnavailable is no 401, which would make a client drop a token or a cookie that may well be good.
+func errKeysUnavailable() error {
+	return api.Errorf(api.CodeUnavailable, "Try again shortly. There is no need to sign in again.", "the sign-in can't be checked, since %s", errStaleKeys.Error())
 }
 
 // confirmAdmin refuses a write whose admin token was withdrawn while the body arrived.

@@ -213,6 +213,7 @@ func (c *cluster) call(token, line, body string, headers ...string) reply {
 		}
 		req.Header.Set(headers[i], headers[i+1])
 	}
+	req.Host = req.Header.Get("Host")
 	resp, err := http.DefaultClient.Do(req)
 	require.NoError(c, err)
 	defer resp.Body.Close()

@@ -75,6 +75,7 @@ type Config struct {
 	JWT *JWTVerifier
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
+	Names          HostNames
 
 	// StallTime is how long a client may be silent in the middle of a request or an answer. Zero means limits.StallTime.
 	StallTime time.Duration
@@ -238,6 +239,12 @@ func (s *Server) handler(route route) http.HandlerFunc {
 
 func (s *Server) handle(c *call, route route) error {
 	defer c.leave()
+	// A load balancer's checks may have any Host.
+	if route.load != probe {
+		if err := cmp.Or(s.checkHost(c.r), c.checkParams(route)); err != nil {
+			return err
+		}
+	}
 	if err := s.admit(c, route); err != nil {
 		return err
 	}

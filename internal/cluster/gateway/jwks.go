@@ -43,6 +43,8 @@ type keySet struct {
 	client  *http.Client
 	log     *slog.Logger
 	current atomic.Pointer[fetchedKeys] // nil until a fetch succeeds
+	// failing means that the last fetch failed, so the host may have keys that current lacks.
+	failing atomic.Bool
 	extra   *rate.Limiter
 	fetches singleflight.Group
 }
@@ -54,6 +56,7 @@ type fetchedKeys struct {
 	at            time.Time
 }
 
+// errStaleKeys means that a key is neither known to be published nor known not to be.
 var errStaleKeys = errors.New("the code host's keys can't be fetched")
 
 // followKeys fetches the keys now, and again at intervals until ctx ends.
@@ -74,7 +77,11 @@ func (k *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 		return key, nil
 	}
 	k.lookForNewKeys(ctx)
-	return k.lookUp(token)
+	key, err := k.lookUp(token)
+	if err != nil && k.failing.Load() {
+		return nil, errStaleKeys
+	}
+	return key, err
 }
 
 // lookForNewKeys fetches the keys early. Those who come during the fetch wait for it, so that a new key works for all at once.
@@ -115,22 +122,29 @@ func (k *keySet) signerOf(token *jwt.Token) string {
 	return ""
 }
 
-// holds reports whether the host publishes the key with a fingerprint.
-func (k *keySet) holds(ctx context.Context, fingerprint string) bool {
-	known := func() bool {
-		keys := k.fresh()
-		return keys != nil && keys.byFingerprint[fingerprint] != nil
-	}
-	if known() {
-		return true
+// holds reports whether the host publishes the key with a fingerprint. It fails with errStaleKeys if it can't tell.
+func (k *keySet) holds(ctx context.Context, fingerprint string) (bool, error) {
+	if k.fresh().has(fingerprint) {
+		return true, nil
 	}
 	k.lookForNewKeys(ctx) // Another gateway may have seen it first.
-	return known()
+	switch keys := k.fresh(); {
+	case keys.has(fingerprint):
+		return true, nil
+	case keys == nil || k.failing.Load():
+		return false, errStaleKeys
+	}
+	return false, nil
+}
+
+func (keys *fetchedKeys) has(fingerprint string) bool {
+	return keys != nil && keys.byFingerprint[fingerprint] != nil
 }
 
 func (k *keySet) refresh(ctx context.Context) {
 	began := time.Now()
 	keys, err := k.fetch(ctx)
+	defer k.failing.Store(err != nil) // Only once the new keys are in place.
 	if err != nil {
 		k.log.Warn("can't fetch the JWKS", "error", err)
 		return

@@ -69,7 +69,9 @@ func TestWhichAnswersWithdrawAKey(t *testing.T) {
 			time.Sleep(keysEvery + time.Second)
 			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
 			require.Equal(t, kept, err == nil, answer)
-			require.Equal(t, kept, keys.holds(t.Context(), fingerprints[0]), answer)
+			held, err := keys.holds(t.Context(), fingerprints[0])
+			require.NoError(t, err)
+			require.Equal(t, kept, held, answer)
 		})
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -25,8 +27,27 @@ var signatures = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", 
 // JWTConfig says which JWTs to accept.
 type JWTConfig struct {
 	KeysURL, Issuer, Audience string
-	// UserClaim is the claim that holds the user's name.
+	// UserClaim is the claim that holds the user's id.
 	UserClaim string
+}
+
+// Check refuses settings under which a JWT could pass for someone else's.
+func (cfg JWTConfig) Check() error {
+	switch {
+	case cfg.Issuer == "" || cfg.Audience == "":
+		return errors.New("a JWKS URL needs an issuer and an audience, or a JWT made for any other service would pass")
+	case !private(cfg.KeysURL):
+		return fmt.Errorf("the JWKS URL %q must be https, or http on loopback", cfg.KeysURL)
+	case !holdsID(cfg.UserClaim):
+		return fmt.Errorf("the claim %q can't identify a user: whoever takes over a name or an address would read its former owner's code. "+
+			"Use sub, or an id that is never reused, such as oid or user_id, and name readers by that", cfg.UserClaim)
+	}
+	return nil
+}
+
+// holdsID reports whether a claim is called like an id. Providers have no end of claims for names, so no list of those would do.
+func holdsID(claim string) bool {
+	return claim == "sub" || strings.HasSuffix(strings.ToLower(claim), "id")
 }
 
 // JWTVerifier checks tokens that the code host signs.
@@ -39,11 +60,8 @@ type JWTVerifier struct {
 // NewJWTVerifier follows the keys until ctx ends. If they can't be
 // fetched it still succeeds, so that the code host's outage stops only its JWTs.
 func NewJWTVerifier(ctx context.Context, cfg JWTConfig, log *slog.Logger) (*JWTVerifier, error) {
-	if cfg.Issuer == "" || cfg.Audience == "" {
-		return nil, errors.New("a JWKS URL needs an issuer and an audience, or a JWT made for any other service would pass")
-	}
-	if !private(cfg.KeysURL) {
-		return nil, fmt.Errorf("the JWKS URL %q must be https, or http on loopback", cfg.KeysURL)
+	if err := cfg.Check(); err != nil {
+		return nil, err
 	}
 	parser := jwt.NewParser(jwt.WithValidMethods(signatures), jwt.WithIssuer(cfg.Issuer), jwt.WithAudience(cfg.Audience),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(clockSkew), jwt.WithJSONNumber())
@@ -84,6 +102,9 @@ func (v *JWTVerifier) verify(ctx context.Context, text string) (*verifiedJWT, er
 	if err != nil {
 		return nil, err
 	}
+	if err := checkPurpose(token.Header, claims); err != nil {
+		return nil, err
+	}
 	expires, err := claims.GetExpirationTime()
 	if err != nil {
 		return nil, err
@@ -96,4 +117,28 @@ func (v *JWTVerifier) verify(ctx context.Context, text string) (*verifiedJWT, er
 		verified.user = user.String()
 	}
 	return verified, limits.CheckName("its claim "+v.userClaim, verified.user)
+}
+
+// bearerTypes are the values of "typ" that identity and access tokens have, without "application/".
+var bearerTypes = []string{"jwt", "jose", "at+jwt", "id_token+jwt"}
+
+// checkPurpose refuses a JWT that wasn't signed to let its bearer in. A provider signs others with the same key, issuer and audience.
+func checkPurpose(header map[string]any, claims jwt.MapClaims) error {
+	if _, has := header["crit"]; has {
+		return errors.New(`its "crit" header demands an extension, and Spur knows none`)
+	}
+	if typ, has := header["typ"]; has {
+		name := strings.TrimPrefix(strings.ToLower(fmt.Sprint(typ)), "application/")
+		if !slices.Contains(bearerTypes, name) {
+			return fmt.Errorf("its type %.40q is that of neither an identity token nor an access token", name)
+		}
+	}
+	// A logout token need not have a type of its own.
+	if _, has := claims["events"]; has {
+		return errors.New("it tells of an event, such as a logout")
+	}
+	if _, has := claims["cnf"]; has {
+		return errors.New(`its "cnf" claim binds it to a key, which Spur can't check`)
+	}
+	return nil
 }

@@ -60,8 +60,16 @@ func (s *Server) sessionCredentials(c *call, cookie sessionCookie) (*wire.Creden
 	kind, proof, _ := strings.Cut(rest, ".")
 	row := &wire.Credentials{TokenHash: cookie.hash()}
 	switch {
-	case kind == "", kind == byKey && s.cfg.JWT != nil && s.cfg.JWT.keys.holds(c.r.Context(), proof):
+	case kind == "":
 		return row, nil
+	case kind == byKey && s.cfg.JWT != nil:
+		published, err := s.cfg.JWT.keys.holds(c.r.Context(), proof)
+		if err != nil {
+			return nil, errKeysUnavailable()
+		}
+		if published {
+			return row, nil
+		}
 	case kind == byAdmin && s.cfg.Admin.sealed(proof, secret):
 		if _, err := s.whoIs(c, row); err != nil {
 			return nil, err
