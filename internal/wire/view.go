@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -31,4 +32,13 @@ func (v *View) WithBehind(behind bool) *View {
 	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)
 	other.Behind = behind
 	return other
+}
+
+// StarsOfOpening returns the stars of a repository in v.Opening, and 0 for any other.
+func (v *View) StarsOfOpening(repo uint32) uint32 {
+	i, found := slices.BinarySearchFunc(v.Opening, repo, func(r *OpeningRepo, id uint32) int { return cmp.Compare(r.Id, id) })
+	if !found {
+		return 0
+	}
+	return v.Opening[i].Stars
 }

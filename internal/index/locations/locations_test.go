@@ -68,6 +68,8 @@ func (f *oneList) Test(e Ref) Verdict {
 	return Reject
 }
 
+func (*oneList) Tier(e Ref) uint8 { return e.Tier() }
+
 func (f *oneList) Skip() Verdict {
 	f.tests++
 	return Reject

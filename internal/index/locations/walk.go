@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -31,6 +32,8 @@ type Filter interface {
 	Test(Ref) Verdict
 	// Skip is told of an event that isn't live, and returns Reject or Stop. Nothing else of it may change the filter's work.
 	Skip() Verdict
+	// Tier returns the tier at which a location ranks. That is never better than the one that it is filed under.
+	Tier(Ref) uint8
 	// Narrow returns a superset of the remainder's positions that pass.
 	Narrow(Remainder) segment.Iterator
 }
@@ -71,6 +74,9 @@ func (Everything) Test(Ref) Verdict { return Accept }
 // Skip implements Filter.
 func (Everything) Skip() Verdict { return Reject }
 
+// Tier implements Filter.
+func (Everything) Tier(e Ref) uint8 { return e.Tier() }
+
 // Narrow implements Filter.
 func (Everything) Narrow(c Remainder) segment.Iterator { return c.All() }
 
@@ -93,7 +99,7 @@ func (s Span) hasMany() bool { return s.end-s.first > manyEvents }
 // Best returns the first limit locations, by tier, path, attributes and repository, that are live at
 // an epoch and pass a filter. It reuses buffer's memory.
 func (spans Spans) Best(epoch uint64, f Filter, limit int, buffer []Ref) []Ref {
-	best := ranking{refs: buffer[:0], limit: limit}
+	best := ranking{filter: f, refs: buffer[:0], limit: limit}
 	spans.walk(epoch, f, &best)
 	return best.refs
 }
@@ -101,7 +107,7 @@ func (spans Spans) Best(epoch uint64, f Filter, limit int, buffer []Ref) []Ref {
 // OneOfBestTier is Best for one location, but doesn't choose among those of a tier. So it reads
 // no path, and usually stops at the first location that passes.
 func (spans Spans) OneOfBestTier(epoch uint64, f Filter, buffer []Ref) []Ref {
-	best := ranking{refs: buffer[:0], limit: 1, byTier: true}
+	best := ranking{filter: f, refs: buffer[:0], limit: 1, byTier: true}
 	spans.walk(epoch, f, &best)
 	return best.refs
 }
@@ -120,39 +126,37 @@ func (spans Spans) walk(epoch uint64, f Filter, best *ranking) {
 
 // ranking keeps the best limit locations, in order.
 type ranking struct {
-	refs  []Ref
-	limit int
+	filter Filter
+	refs   []Ref
+	limit  int
 	// byTier makes the locations of a tier equal.
 	byTier bool
 }
 
 // isDoneWith reports whether none of a span's events could enter the ranking.
 func (r *ranking) isDoneWith(s Span) bool {
-	return r.byTier && len(r.refs) > 0 && r.refs[0].Tier() <= s.tiers.Best()
+	return r.byTier && len(r.refs) > 0 && r.filter.Tier(r.refs[0]) <= s.tiers.Best()
 }
 
-func compareRanks(a, b Ref) int {
-	if c := cmp.Compare(a.Tier(), b.Tier()); c != 0 {
+// compare orders one of the ranking's locations and another, which is taken to have a tier.
+func (r *ranking) compare(own, other Ref, otherTier uint8) int {
+	if c := cmp.Compare(r.filter.Tier(own), otherTier); c != 0 || r.byTier {
 		return c
 	}
-	return cmp.Or(a.groupKey().compare(b.groupKey()), cmp.Compare(a.Repo(), b.Repo()))
+	return cmp.Or(own.groupKey().compare(other.groupKey()), cmp.Compare(own.Repo(), other.Repo()))
 }
 
+// admits reports whether a location may enter. It goes by the tier that it is filed under, so if it can't, nor can any at a later position.
 func (r *ranking) admits(e Ref) bool {
-	if len(r.refs) < r.limit {
-		return true
-	}
-	last := r.refs[len(r.refs)-1]
-	if r.byTier {
-		return e.Tier() < last.Tier()
-	}
-	return compareRanks(e, last) < 0
+	return len(r.refs) < r.limit || r.compare(r.refs[len(r.refs)-1], e, e.Tier()) > 0
 }
 
 func (r *ranking) add(e Ref) {
-	r.refs = r.refs[:min(len(r.refs), r.limit-1)]
-	i, _ := slices.BinarySearchFunc(r.refs, e, compareRanks)
-	r.refs = slices.Insert(r.refs, i, e)
+	tier := r.filter.Tier(e)
+	i := sort.Search(len(r.refs), func(i int) bool { return r.compare(r.refs[i], e, tier) > 0 })
+	if i < r.limit {
+		r.refs = slices.Insert(r.refs[:min(len(r.refs), r.limit-1)], i, e)
+	}
 }
 
 func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {

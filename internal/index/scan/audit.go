@@ -89,11 +89,11 @@ func (f *file) auditSymbols() bool {
 	dueTier := locations.Tiers
 	for {
 		best := f.best(false, 1)
-		if len(best) == 0 || best[0].Tier() > dueTier {
+		if len(best) == 0 || f.Tier(best[0]) > dueTier {
 			return false
 		}
 		at := best[0]
-		dueTier = at.Tier()
+		dueTier = f.Tier(at)
 		isOpen := func(term int) bool {
 			return f.Terms[term].Kind == query.Symbol && f.symbolKnown(term, at) == query.Maybe
 		}

@@ -31,7 +31,7 @@ func (f *file) bestTier(class rank.Class, who audience, exact bool) (tier uint8,
 	if len(f.refs) == 0 {
 		return 0, false
 	}
-	return f.refs[0].Tier(), true
+	return f.Tier(f.refs[0]), true
 }
 
 // hitTier is bestTier for any class. It is not ok if the caller can no longer read any location that matches.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
@@ -109,6 +110,15 @@ func (r *request) Skip() locations.Verdict {
 		return locations.Stop
 	}
 	return locations.Reject
+}
+
+// Tier implements locations.Filter, likewise. A repository that is being made public is filed as private, and ranks as public.
+func (r *request) Tier(at locations.Ref) uint8 {
+	word := at.Word()
+	if word.IsOpening() {
+		word = access.Public(0, r.view.StarsOfOpening(at.Repo())).With(word.IsFork(), word.IsArchived())
+	}
+	return at.Flags().Tier(word)
 }
 
 func (f *file) admits(at locations.Ref) bool {

@@ -295,6 +295,7 @@ func (h *history) ask() {
 	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
 	if h.unusual {
 		req.View.Withheld = h.withheldFrom(run.Ranker, e)
+		req.View.Opening = h.openingAt(e)
 	}
 	h.check(req, run)
 }
@@ -305,6 +306,16 @@ func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32)
 		word := h.table.Word(repo, epoch)
 		if word.IsOpening() && !who.CanRead(access.Private(word.List())) || h.IntN(10) == 0 {
 			repos = append(repos, repo)
+		}
+	}
+	return repos
+}
+
+// openingAt gives each opening repository some stars, from none to the most that count.
+func (h *history) openingAt(epoch uint64) (repos []*wire.OpeningRepo) {
+	for repo := uint32(1); repo <= h.lastRepo; repo++ {
+		if h.table.Word(repo, epoch).IsOpening() {
+			repos = append(repos, &wire.OpeningRepo{Id: repo, Stars: 1<<((uint64(repo)+epoch)%16) - 1})
 		}
 	}
 	return repos

@@ -185,7 +185,11 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 }
 
 func (q *modelQuery) tier(p *modelPlace) uint8 {
-	return flagsOf(p.class).Tier(q.word(p.repo, q.view.ContentEpoch))
+	word := q.word(p.repo, q.view.ContentEpoch)
+	if word.IsOpening() {
+		word = access.Public(1, q.view.StarsOfOpening(p.repo)).With(word.IsFork(), false)
+	}
+	return flagsOf(p.class).Tier(word)
 }
 
 func (q *modelQuery) couldRead(run scan.Run, p *modelPlace) bool {

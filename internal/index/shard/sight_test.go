@@ -388,7 +388,6 @@ func TestWorkTellsNothingOfALargeWithheldRepository(t *testing.T) {
 }
 
 func TestAnOpeningRepositoryRanksAsPublic(t *testing.T) {
-	knownbug.Expect(t, "a repository that is made public while a push is pending ranks as private until that push is searchable")
 	w := newWorld(t, 1)
 	w.setWord(1, access.Public(1, 50_000))
 	w.push(1, map[string]string{"famous.go": "alpha one\n"})

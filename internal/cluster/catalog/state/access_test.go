@@ -127,6 +127,23 @@ func TestShardsFileARepositoryAsPublicOnlyOnceItsEarlierPushesArePublished(t *te
 	require.Equal(t, []uint32{0}, h.begin("", "org:o", 0).Shards)
 }
 
+func TestAViewHasTheStarsThatAnOpeningRepositoryHadAtItsSnapshot(t *testing.T) {
+	h, second := pendingRemoval(t, t.TempDir(), "alice")
+	openWith := func(stars uint32) uint64 {
+		command := setPublic("o/r")
+		command.GetSetRepo().Stars = &stars
+		h.write(&wire.Batch{}, command)
+		return h.Meta().Epoch
+	}
+	few, many := openWith(30), openWith(5000)
+	h.publish(second)
+	id := h.repo("o/r").Id
+	require.EqualValues(t, 30, h.begin("alice", "needle", few).View.StarsOfOpening(id))
+	require.EqualValues(t, 5000, h.begin("alice", "needle", many).View.StarsOfOpening(id))
+	require.Empty(t, h.begin("bob", "needle", many).View.Opening, "it is withheld from him")
+	require.Empty(t, h.begin("alice", "needle", 0).View.Opening)
+}
+
 func TestAFirstPushReplacesNothing(t *testing.T) {
 	h := newHistory(t)
 	first := h.push("o/r", "c1", 0)

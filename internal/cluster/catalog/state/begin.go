@@ -59,7 +59,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return resp, nil
 	}
 	s := v.newScope(who, content, v.meta.Visible)
-	view.Reader, view.Withheld = encodeCaller(s.withOpening()), s.withheld
+	ranker, opening := s.withOpening()
+	view.Reader, view.Opening, view.Withheld = encodeCaller(ranker), opening, s.withheld
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}

@@ -195,18 +195,23 @@ func (t *txn) finishOpening(repo *wire.Repo) {
 	}
 }
 
-// withOpening returns the caller at the snapshot as shards must know them: with the lists of the opening repositories that aren't withheld.
-func (s *scope) withOpening() access.Reader {
+// withOpening returns the caller at the snapshot as shards must know them: with the lists of the opening repositories that
+// aren't withheld. It also returns those repositories, for wire.View.Opening.
+func (s *scope) withOpening() (access.Reader, []*wire.OpeningRepo) {
 	lists := roaring.New()
+	var opening []*wire.OpeningRepo
 	for e := range s.embargoes.unendedAt(s.content) {
-		if word := s.table.Word(e.Repo, s.content); word.IsOpening() && !s.withholds(e.Repo) {
+		word := s.table.Word(e.Repo, s.content)
+		if word.IsOpening() && !s.withholds(e.Repo) && !lists.Contains(word.List()) {
 			lists.Add(word.List())
+			opening = append(opening, &wire.OpeningRepo{Id: e.Repo, Stars: s.briefRepo(e.Repo, s.content).GetStars()})
 		}
 	}
 	if lists.IsEmpty() {
-		return s.then
+		return s.then, nil
 	}
-	return access.Reader{Admin: s.then.Admin, Lists: roaring.Or(s.then.Lists, lists)}
+	slices.SortFunc(opening, func(a, b *wire.OpeningRepo) int { return cmp.Compare(a.Id, b.Id) })
+	return access.Reader{Admin: s.then.Admin, Lists: roaring.Or(s.then.Lists, lists)}, opening
 }
 
 // awaitsPushes reports whether the answer to a change waits for the repository's embargoes. One that names the
