@@ -607,13 +607,14 @@ components:
         repos: {type: integer}
         max_seconds: {type: number}
         behind: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Behind"}}
+        newer: {type: integer, description: How many of them have that push in a newer snapshot.}
     Stale:
       <<: *lag
       description: The readable repositories in scope whose mirrors are overdue or that `spur up` has stopped following, with the seconds since each was last checked. It is absent if there are none.
     Behind:
       type: object
       required: [repo, seconds]
-      properties: {repo: {type: string}, seconds: {type: number}}
+      properties: {repo: {type: string}, seconds: {type: number}, newer: {type: boolean}}
     Stats:
       type: object
       required: [took_ms]

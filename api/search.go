@@ -163,12 +163,14 @@ type Shards struct {
 	Missing int `json:"missing"`
 }
 
-// Lag counts the repositories with a push that is over 10 seconds old and not yet searchable.
+// Lag counts the repositories with a push that is over 10 seconds old and not in the answer's snapshot.
 type Lag struct {
 	Repos      int     `json:"repos"`
 	MaxSeconds float64 `json:"max_seconds"`
 	// Behind lists the 100 furthest behind.
 	Behind []Behind `json:"behind"`
+	// Newer counts those whose push is searchable by now, so that a search with no snapshot or cursor would see it.
+	Newer int `json:"newer,omitzero"`
 }
 
 // String says in one line how far behind the index is.
@@ -176,16 +178,22 @@ func (l Lag) String() string {
 	switch {
 	case len(l.Behind) == 0:
 		return "no repository is behind"
+	case l.Newer == l.Repos:
+		return "newer results exist, and a search with no cursor or snapshot gets them"
+	case l.Newer > 0:
+		return fmt.Sprintf("this snapshot lacks pushes to %d repositories, and a search with no cursor or snapshot gets newer results for %d of them", l.Repos, l.Newer)
 	case l.Repos == 1:
 		return fmt.Sprintf("the index of %s is %.0f s behind its pushes", l.Behind[0].Repo, l.MaxSeconds)
 	}
 	return fmt.Sprintf("the index of %d repositories is behind their pushes, by up to %.0f s (%s)", l.Repos, l.MaxSeconds, l.Behind[0].Repo)
 }
 
-// Behind is the age of a repository's oldest push that isn't searchable.
+// Behind is the age of a repository's oldest push that isn't in the snapshot.
 type Behind struct {
 	Repo    string  `json:"repo"`
 	Seconds float64 `json:"seconds"`
+	// Newer says that the push is searchable by now.
+	Newer bool `json:"newer,omitzero"`
 }
 
 // Stats says what a search cost.

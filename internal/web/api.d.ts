@@ -115,7 +115,8 @@ declare namespace API {
   interface Lag {
     repos: number;
     max_seconds: number;
-    behind: { repo: string; seconds: number }[];
+    behind: { repo: string; seconds: number; newer?: boolean }[];
+    newer?: number;
   }
 
   interface Tree {

@@ -703,7 +703,9 @@ type Lag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos uint32                 `protobuf:"varint,1,opt,name=repos,proto3" json:"repos,omitempty"`
 	// Furthest behind first.
-	Behind        []*Behind `protobuf:"bytes,2,rep,name=behind,proto3" json:"behind,omitempty"`
+	Behind []*Behind `protobuf:"bytes,2,rep,name=behind,proto3" json:"behind,omitempty"`
+	// See api.Lag.
+	Newer         uint32 `protobuf:"varint,3,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,10 +754,18 @@ func (x *Lag) GetBehind() []*Behind {
 	return nil
 }
 
+func (x *Lag) GetNewer() uint32 {
+	if x != nil {
+		return x.Newer
+	}
+	return 0
+}
+
 type Behind struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
 	Seconds       float64                `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Newer         bool                   `protobuf:"varint,3,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +812,13 @@ func (x *Behind) GetSeconds() float64 {
 		return x.Seconds
 	}
 	return 0
+}
+
+func (x *Behind) GetNewer() bool {
+	if x != nil {
+		return x.Newer
+	}
+	return false
 }
 
 type RepoName struct {
@@ -4438,13 +4455,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x14 \x03(\tR\adamaged\x12$\n" +
 	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
-	"pushOwners\"A\n" +
+	"pushOwners\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
-	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
+	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +
+	"\x05newer\x18\x03 \x01(\rR\x05newer\"L\n" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xaa\x01\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\x12\x14\n" +
+	"\x05newer\x18\x03 \x01(\bR\x05newer\"\xaa\x01\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

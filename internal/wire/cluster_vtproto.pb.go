@@ -679,6 +679,11 @@ func (m *Lag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Newer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Newer))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Behind) > 0 {
 		for iNdEx := len(m.Behind) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Behind[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -728,6 +733,16 @@ func (m *Behind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Newer {
+		i--
+		if m.Newer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Seconds != 0 {
 		i -= 8
@@ -4467,6 +4482,9 @@ func (m *Lag) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Newer != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Newer))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4483,6 +4501,9 @@ func (m *Behind) SizeVT() (n int) {
 	}
 	if m.Seconds != 0 {
 		n += 9
+	}
+	if m.Newer {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7452,6 +7473,25 @@ func (m *Lag) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newer", wireType)
+			}
+			m.Newer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Newer |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7546,6 +7586,26 @@ func (m *Behind) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Seconds = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Newer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,6 +111,7 @@ func TestPage(t *testing.T) {
 		"a phone keeps its bearings":                 phoneBearings,
 
 		"more places are of the same commit":  placesAreOfOneCommit,
+		"Back offers newer results":           backOffersNewerResults,
 		"numbers are of the list's commit":    numbersAreOfTheList,
 		"a suggestion is of the same commit":  suggestionIsOfOneCommit,
 		"numbers stay with their query":       numbersStayWithTheirQuery,

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -99,6 +101,29 @@ func numbersAreOfTheList(b *tab, c *harness.Cluster) {
 	b.expectCount(".opened .hit", 8)
 	b.click(`.result:has([href*="f02.txt"]) button.more`)
 	b.expectSays(".result", "This file has changed")
+}
+
+func backOffersNewerResults(b *tab, c *harness.Cluster) {
+	const query = "revisited repo:moving/back"
+	push(b.t, c, "moving/back", "old", public, series(1, 1, "f#.txt", "revisited #\n")...)
+	b.open(search(query))
+	b.expectCount(".result", 1)
+	atSnapshot := "/api/v1/search?" + url.Values{"q": {query}, "snapshot": {b.eval("history.state.snapshot")}, "session": {"none"}}.Encode()
+	b.click(".result .stop")
+	b.expectCount(".file", 1)
+	push(b.t, c, "moving/back", "new", public, series(1, 2, "f#.txt", "revisited #\n")...)
+	lags := func() bool {
+		return b.eval(fmt.Sprintf("fetch(%q).then((r) => r.json()).then((page) => String(page.lag?.repos))", atSnapshot)) == "1"
+	}
+	require.Eventually(b.t, lags, harness.Patience, time.Second/2, "the snapshot never lags")
+
+	b.eval("history.back()")
+	b.expectTexts(".notice strong", "Newer results exist")
+	b.expectCount(".result", 1)
+	b.screenshot("newer-results")
+	b.click(".notice button")
+	b.expectCount(".result", 2)
+	b.expectCount(".notice", 0)
 }
 
 func suggestionIsOfOneCommit(b *tab, c *harness.Cluster) {

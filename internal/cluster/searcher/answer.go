@@ -114,10 +114,10 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 
 // Lag gives a lag report its public form.
 func Lag(lag *wire.Lag) api.Lag {
-	public := api.Lag{Repos: int(lag.GetRepos())}
+	public := api.Lag{Repos: int(lag.GetRepos()), Newer: int(lag.GetNewer())}
 	for _, behind := range lag.GetBehind() {
 		public.MaxSeconds = max(public.MaxSeconds, behind.Seconds)
-		public.Behind = append(public.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds})
+		public.Behind = append(public.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds, Newer: behind.Newer})
 	}
 	return public
 }

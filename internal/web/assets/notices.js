@@ -84,7 +84,7 @@ export function coverageNotices(answer, job, again) {
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
     oversized > 0 && notice("info", `${count(oversized, "file is", "files are")} too large to search`, "A file over 100 MiB is found by its path only, and symbol: finds only the first 262,144 definitions of a file."),
-    lag.repos > 0 && lagNotice(lag),
+    ...lagNotices(lag),
     !!stale && staleNotice(stale),
   ];
 }
@@ -108,11 +108,20 @@ export function damageNotice(names, total = names.length) {
     `Spur has lost part of its copy of ${someOf(names, total) || "some repositories"}, and shows no matches from there. An admin can repair that with a full push.`);
 }
 
-/** @param {API.Lag} lag */
-function lagNotice({ repos, behind }) {
-  const names = behind.map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
-  return notice("info", `Recent pushes to ${count(repos, "repository", "repositories")} aren't searchable yet`,
-    `Results come from an earlier commit of ${someOf(names, repos)}.`);
+/**
+ * An earlier snapshot, such as the one that Back returns to, also lacks pushes that are searchable by now.
+ * @param {API.Lag} lag
+ */
+function lagNotices({ repos, behind, newer = 0 }) {
+  const waiting = repos - newer;
+  const newerNames = behind.filter((one) => one.newer).map(({ repo }) => repo);
+  const waitingNames = behind.filter((one) => !one.newer).map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
+  /** @type {(names: string[], total: number) => string} */
+  const origin = (names, total) => `Results come from an earlier commit of ${names.length > 0 ? someOf(names, total) : count(total, "repository", "repositories")}.`;
+  return [
+    newer > 0 && notice("info", "Newer results exist", origin(newerNames, newer), " ", button("Show the newest", "link", retryView)),
+    waiting > 0 && notice("info", `Recent pushes to ${count(waiting, "repository", "repositories")} aren't searchable yet`, origin(waitingNames, waiting)),
+  ];
 }
 
 /** @param {API.Lag} stale */

@@ -136,6 +136,25 @@ func TestAnEntryOfFormat2TakesTheLongerStepThatItTookWhenWritten(t *testing.T) {
 	require.Equal(t, uint64(10), h.Meta().SnapshotHorizon)
 }
 
+func TestLagTellsWhichPushesANewerSnapshotHas(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/searchable"), setPublic("o/pending"))
+	snapshot := h.Meta().Epoch
+	h.publish(h.push("o/searchable", "c1", 0))
+	h.push("o/pending", "c1", 0)
+	require.NoError(t, h.Read(func(v *View) error {
+		lagAt := func(epoch uint64) *wire.Lag {
+			return v.newScope(caller{}, epoch, v.meta.Visible).lag(dawn.Add(time.Minute))
+		}
+		earlier, newest := lagAt(snapshot), lagAt(v.meta.Visible)
+		require.Equal(t, []uint32{2, 1, 1, 0}, []uint32{earlier.Repos, earlier.Newer, newest.Repos, newest.Newer})
+		for _, behind := range earlier.Behind {
+			require.Equal(t, behind.Repo == "o/searchable", behind.Newer)
+		}
+		return nil
+	}))
+}
+
 func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 	h := newHistory(t)
 	names := people(0, 5*maxBehind)

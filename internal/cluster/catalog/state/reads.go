@@ -60,9 +60,9 @@ func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float
 	if len(lag) == 0 {
 		return nil
 	}
-	for id, since := range s.waiting(s.content) {
-		if seconds, behind := lag[id]; behind {
-			lag[id] = max(seconds, at.Sub(since).Seconds())
+	for repo := range s.waiting(s.content) {
+		if seconds, behind := lag[repo.id]; behind {
+			lag[repo.id] = max(seconds, at.Sub(repo.since).Seconds())
 		}
 	}
 	return lag

@@ -89,7 +89,7 @@ func (c *staleCount) addMirror(m *mirror, special []uint32) {
 		}
 		if checked, _ := m.lastCheck(repo); isStale(m.report, checked, c.at) && c.concerns(repo) {
 			c.repos++
-			c.worst.add(behind{repo, c.age(m, checked)})
+			c.worst.add(behind{repo: repo, age: c.age(m, checked)})
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (c *staleCount) addGroups(m *mirror, alone *roaring.Bitmap) {
 	list := func(repos *roaring.Bitmap) {
 		for it := repos.Iterator(); wanted > 0 && it.HasNext(); {
 			if repo := it.Next(); !alone.Contains(repo) {
-				c.worst.add(behind{repo, c.age(m, m.report.CheckedMs)})
+				c.worst.add(behind{repo: repo, age: c.age(m, m.report.CheckedMs)})
 				wanted--
 			}
 		}
