@@ -4,6 +4,7 @@ import (
 	"container/heap"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
@@ -151,7 +152,7 @@ func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
 	b.mayBeEarlier = best < b.due
 	// This spares a late page the reading of files that earlier pages held.
 	first := least.class()
-	if f.spans.Tiers().Worst() < least.tier() {
+	if f.worstTier() < least.tier() {
 		first++
 	}
 	if first > rank.Other {
@@ -162,4 +163,15 @@ func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
 	}
 	b.lowest = max(b.lowest, least)
 	return b, s.err == nil
+}
+
+// worstTier returns the worst at which any of the file's locations may rank.
+func (f *file) worstTier() uint8 {
+	tiers := f.spans.Tiers()
+	worst := tiers.Worst()
+	if private := tiers & locations.Private; private != 0 && len(f.view.Opening) > 0 {
+		bestOfRole, _ := locations.BestOfRole(private.Worst())
+		worst = max(worst, bestOfRole+locations.Standings-1)
+	}
+	return worst
 }
