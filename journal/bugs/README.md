@@ -10,6 +10,13 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A mirror over ssh stayed public when its host closed it](ssh-mirror-stays-public.md)
 - [A branch with a Unicode space in its name was taken for none](unicode-space-in-a-branch.md)
 - [`spur sync` ignored `Retry-After`, new tokens and passing failures](sync-ignores-its-hosts-answers.md)
+- [A repository that was being made public ranked as private](opening-repository-ranks-as-private.md)
+- [A freed user name read its former owner's code](freed-name-reads-its-former-owners-code.md)
+- [A logout token signed its bearer in](logout-token-signs-in.md)
+- [An outage of the JWKS signed users out](outage-of-the-keys-signs-users-out.md)
+- [Another site read a loopback server by DNS rebinding](another-site-reads-by-rebinding.md)
+- [`ref=` in a URL was ignored](ref-in-a-url-is-ignored.md)
+- [Back said that a searchable push wasn't searchable yet](back-calls-a-searchable-push-lag.md)
 - [A full disk panicked the catalog](full-disk-panics-the-catalog.md)
 - [A child of `spur up` couldn't restart while something held its port](taken-port-stops-a-child.md)
 - [A leader that was cut off from a store that takes seconds kept the lead](no-relief-on-a-store-that-takes-seconds.md)

@@ -69,7 +69,7 @@ func beginBy(t *testing.T, address, version, path string) (finish func() ([]byte
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(5*time.Minute)))
-	_, err = fmt.Fprintf(conn, "GET /api/v1/%s %s\r\nHost: spur\r\n\r\n", path, version)
+	_, err = fmt.Fprintf(conn, "GET /api/v1/%s %s\r\nHost: localhost\r\n\r\n", path, version)
 	require.NoError(t, err)
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The cleanup closes it.
 	require.NoError(t, err)

@@ -158,7 +158,7 @@ func TestRefusalReachesAClientThatSendsEverythingFirst(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	body := `{"repo": "o/r", "commit": "c2", "base": "c1", "files": 1}` + "\n" + strings.Repeat("x", 32<<20)
-	_, err = fmt.Fprintf(conn, "POST /api/v1/push HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", root, len(body), body)
+	_, err = fmt.Fprintf(conn, "POST /api/v1/push HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", root, len(body), body)
 	require.NoError(t, err)
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	require.NoError(t, err)

@@ -46,7 +46,7 @@ func (c *cluster) beginWith(token, line, framing, body string) net.Conn {
 	require.NoError(c, err)
 	c.Cleanup(func() { conn.Close() })
 	require.NoError(c, conn.SetDeadline(time.Now().Add(patience)))
-	headers := "Host: spur\r\nContent-Type: application/json\r\nAccept: application/json, text/event-stream\r\n"
+	headers := "Host: localhost\r\nContent-Type: application/json\r\nAccept: application/json, text/event-stream\r\n"
 	if token != "" {
 		headers += "Authorization: Bearer " + token + "\r\n"
 	}
