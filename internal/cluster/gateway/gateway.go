@@ -241,11 +241,14 @@ func (s *Server) handle(c *call, route route) error {
 	defer c.leave()
 	// A load balancer's checks may have any Host.
 	if route.load != probe {
-		if err := cmp.Or(s.checkHost(c.r), c.checkParams(route)); err != nil {
+		if err := s.checkHost(c.r); err != nil {
 			return err
 		}
 	}
 	if err := s.admit(c, route); err != nil {
+		return err
+	}
+	if err := c.checkParams(route); err != nil {
 		return err
 	}
 	return route.handle(s, c)

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,16 +10,9 @@ import (
 func TestAURLThatNamesARevisionIsRefused(t *testing.T) {
 	c := start(t)
 	c.push("c1", `{"path": "go.mod", "content": "module main"}`)
-	// These requests aren't in the API's description, which c.call holds them to.
 	status := func(line string) int {
-		method, target, _ := strings.Cut(line, " ")
-		req := httptest.NewRequestWithContext(t.Context(), method, c.url+target, nil)
-		req.RequestURI = ""
-		req.Header.Set("Authorization", "Bearer "+root)
-		resp, err := http.DefaultClient.Do(req)
-		require.NoError(t, err)
-		require.NoError(t, resp.Body.Close())
-		return resp.StatusCode
+		code, _ := c.exchange(root, line, "")
+		return code
 	}
 	for _, line := range []string{"GET /api/v1/file?repo=o/r&path=go.mod&", "GET /api/v1/tree?repo=o/r&", "GET /api/v1/search?q=main&",
 		"GET /file?repo=o/r&path=go.mod&", "DELETE /api/v1/repos/o/r?"} {
