@@ -18,7 +18,6 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
