@@ -78,10 +78,6 @@ func (s *Segment) loadTables() error {
 	}
 	index := s.load(s.directoryAt, s.sums)
 	s.directory, s.buckets = index[:s.directoryBytes], index[s.directoryBytes:]
-	if !s.outdated {
-		names, _ := s.placeOf(grams.TextSlots)
-		s.namesAt = s.listsAt + names.at
-	}
 	return nil
 }
 
