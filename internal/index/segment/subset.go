@@ -10,7 +10,7 @@ const wordsPerPage, numbersPerPage = 64, 64 * wordsPerPage
 // Subset is some of the numbers below a limit. It is a bitmap in pages, which a fork shares until it changes them.
 // It is an Iterator that keeps no place, so it may be shared once nothing changes it.
 type Subset struct {
-	// pages has nil for most that are empty.
+	// pages has emptyPage for most that are empty.
 	pages []*subsetPage
 	// origin has the pages as they were at the fork. Those belong to others.
 	origin  []*subsetPage
@@ -24,9 +24,12 @@ type subsetPage struct {
 	words [wordsPerPage]uint64
 }
 
+// emptyPage spares readers a test that the processor can't predict. Nothing changes it.
+var emptyPage = new(subsetPage)
+
 // NewSubset returns an empty one.
 func NewSubset(limit uint32) Subset {
-	pages := make([]*subsetPage, limit/numbersPerPage+1)
+	pages := slices.Repeat([]*subsetPage{emptyPage}, int(limit/numbersPerPage+1))
 	return Subset{pages: pages, origin: pages}
 }
 
@@ -55,7 +58,7 @@ func (s *Subset) copyPage(index uint32) (page *subsetPage) {
 	} else if sharesTable {
 		s.pages = s.scratch.pageTables.Clone(s.pages)
 	}
-	if shared := s.origin[index]; shared != nil {
+	if shared := s.origin[index]; shared != emptyPage {
 		*page = *shared
 	}
 	s.pages[index] = page
@@ -64,10 +67,7 @@ func (s *Subset) copyPage(index uint32) (page *subsetPage) {
 
 // word has a bit for each of the 64 numbers from 64*index on.
 func (s *Subset) word(index uint32) uint64 {
-	if page := s.pages[index/wordsPerPage]; page != nil {
-		return page.words[index%wordsPerPage]
-	}
-	return 0
+	return s.pages[index/wordsPerPage].words[index%wordsPerPage]
 }
 
 // addWord takes some bits, and not none.
@@ -92,35 +92,20 @@ func (s *Subset) AddRange(first, end uint32) {
 	}
 }
 
-// AddAll is quickest if the numbers are in order and near each other.
+// AddAll takes numbers below the limit. A request adds each of its caller's private files, so the loop calls nothing.
 func (s *Subset) AddAll(numbers []uint32) {
-	word := pendingWord{set: s}
+	added := 0
 	for _, n := range numbers {
-		word.add(n/64, 1<<(n%64))
+		page := s.pages[n/numbersPerPage]
+		if page == s.origin[n/numbersPerPage] {
+			page = s.copyPage(n / numbersPerPage)
+		}
+		index := n / 64 % wordsPerPage
+		added += int(^page.words[index] >> (n % 64) & 1)
+		page.words[index] |= 1 << (n % 64)
+		page.used |= 1 << index
 	}
-	word.flush()
-}
-
-// pendingWord gathers the numbers that are to be added to one word of a Subset.
-type pendingWord struct {
-	set     *Subset
-	index   uint32
-	numbers uint64
-}
-
-func (w *pendingWord) add(index uint32, numbers uint64) {
-	if index != w.index {
-		w.flush()
-	}
-	w.index = index
-	w.numbers |= numbers
-}
-
-func (w *pendingWord) flush() {
-	if w.numbers != 0 {
-		w.set.addWord(w.index, w.numbers)
-		w.numbers = 0
-	}
+	s.size += added
 }
 
 // bitsBetween returns the bits of [first, end) in the word that has first.
@@ -161,7 +146,7 @@ func (s *Subset) Seek(n uint32) uint32 {
 	}
 	laterWords := ^uint64(1) << (n / 64 % wordsPerPage)
 	for index := n / numbersPerPage; int(index) < len(s.pages); index++ {
-		if page := s.pages[index]; page != nil && page.used&laterWords != 0 {
+		if page := s.pages[index]; page.used&laterWords != 0 {
 			word := uint32(bits.TrailingZeros64(page.used & laterWords))
 			return index*numbersPerPage + word*64 + uint32(bits.TrailingZeros64(page.words[word]))
 		}
@@ -191,10 +176,10 @@ func appendBits(dst []uint32, first uint32, word uint64) []uint32 {
 
 // keep drops the numbers that it lacks, in place.
 func (s *Subset) keep(numbers []uint32) []uint32 {
-	kept := 0
+	kept, pages := 0, s.pages
 	for _, n := range numbers {
 		numbers[kept] = n
-		kept += int(s.word(n/64) >> (n % 64) & 1)
+		kept += int(pages[n/numbersPerPage].words[n/64%wordsPerPage] >> (n % 64) & 1)
 	}
 	return numbers[:kept]
 }
