@@ -108,9 +108,15 @@ func (t *txn) hashBefore(epoch uint64) (hash uint64, found bool) {
 	if epoch == t.before.Epoch {
 		return t.update.Parent, true
 	}
+	if hash, known := t.hashes[epoch]; known {
+		return hash, true
+	}
 	next := &wire.Update{}
-	found = t.get(in(tableUpdate).epoch(epoch+1), next)
-	return next.Parent, found
+	if !t.get(in(tableUpdate).epoch(epoch+1), next) {
+		return 0, false
+	}
+	t.hashes[epoch] = next.Parent
+	return next.Parent, true
 }
 
 // passedThrough reports whether the log is known to have had an entry before this one.

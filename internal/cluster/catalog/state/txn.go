@@ -40,6 +40,8 @@ type txn struct {
 	firstPlace uint64
 	// before is the position and counters that the entry found.
 	before *wire.Meta
+	// hashes holds what hashBefore has found. An entry's commands were made at only a few epochs.
+	hashes map[uint64]uint64
 }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
@@ -53,7 +55,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	t := &txn{
 		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists, mirrors: s.mirrors},
 		queued: map[byte][]byte{},
-		before: before, firstPlace: firstPlace(shortHash(m.meta)),
+		before: before, firstPlace: firstPlace(shortHash(m.meta)), hashes: map[uint64]uint64{},
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
 			Epoch:  entry.Epoch,
