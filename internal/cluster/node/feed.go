@@ -71,6 +71,7 @@ func (f *feed) run(ctx context.Context) error {
 				r.receive(u)
 			}
 			f.advanced.Fire()
+			f.progress.Fire()
 			return nil
 		})
 		restart()
@@ -141,7 +142,7 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 			return err
 		}
 		f.change(func() { f.members[r] = true })
-		err := r.moved.Until(ctx, r.isChoked)
+		err := r.queued.Until(ctx, r.isChoked)
 		f.change(func() { delete(f.members, r) })
 		if err != nil {
 			return err
@@ -162,6 +163,7 @@ func (f *feed) catchUp(ctx context.Context, r *replica) error {
 				return errUnfitTable
 			}
 			r.receive(u)
+			f.progress.Fire()
 			if near() {
 				return errNear
 			}

@@ -36,8 +36,9 @@ type replica struct {
 	// proved is set once the folder's last entry is known to be the log's. Until then the
 	// replica neither answers, reports nor checkpoints.
 	proved atomic.Bool
-	// moved fires when a step is queued or applied.
-	moved wait.Signal
+	// moved fires when a step is queued or applied. Most steps bring a replica nothing and aren't queued, so
+	// its own goroutines sleep on the next two: queued fires for a step that is, and changed when the engine may have something to merge.
+	moved, queued, changed wait.Signal
 	// behindSince is when a request first found it behind, or nil if the last one didn't.
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
@@ -105,7 +106,7 @@ func (r *replica) run() error {
 	return reason
 }
 
-// receive takes the next update. It ignores one that it already has, and never waits.
+// receive takes the next update. It ignores one that it already has, and never waits. The caller must then fire Node.progress.
 func (r *replica) receive(u update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -149,23 +150,35 @@ func (r *replica) receive(u update) {
 			next.needs = append(next.needs, s)
 		}
 	}
-	r.steps = append(r.steps, next)
+	passed := r.applied.Load() == u.Previous() && r.engine.PassOver(next.Step)
 	r.hash = u.Hash
 	r.received.Store(u.Epoch)
+	if passed {
+		r.applied.Store(u.Epoch)
+	} else {
+		r.steps = append(r.steps, next)
+		r.queued.Fire()
+	}
 	r.moved.Fire()
 }
 
+// backlog returns how many steps wait.
+func (r *replica) backlog() uint64 {
+	applied := r.applied.Load() // First, since it follows received.
+	return r.received.Load() - applied
+}
+
 func (r *replica) awaitRoom(ctx context.Context) error {
-	return r.moved.Until(ctx, func() bool { return r.received.Load()-r.applied.Load() < maxBacklog })
+	return r.moved.Until(ctx, func() bool { return r.backlog() < maxBacklog })
 }
 
 // isChoked reports whether the replica's disk takes nothing, and as much of the log waits as it may hold.
 func (r *replica) isChoked() bool {
-	return r.received.Load()-r.applied.Load() >= maxBacklog && r.engine.IsFull()
+	return r.backlog() >= maxBacklog && r.engine.IsFull()
 }
 
 func (r *replica) applySteps() {
-	for r.moved.Until(r.ctx, func() bool { return r.received.Load() > r.applied.Load() }) == nil {
+	for r.queued.Until(r.ctx, func() bool { return r.received.Load() > r.applied.Load() }) == nil {
 		r.mu.Lock()
 		steps := r.steps
 		r.steps = nil
@@ -195,6 +208,7 @@ func (r *replica) apply(s step) bool {
 	}
 	r.applied.Store(s.Epoch)
 	r.moved.Fire()
+	r.changed.Fire()
 	r.feed.progress.Fire()
 	return true
 }

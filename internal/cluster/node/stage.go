@@ -162,6 +162,7 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 }
 
 func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool) error {
+	defer r.changed.Fire()
 	ops := map[uint32][]*wire.Op{}
 	for _, op := range slice.Ops {
 		ops[op.Tag] = append(ops[op.Tag], op)

@@ -21,6 +21,8 @@ const (
 	// mergers is two, so that small merges go on during a large one.
 	mergers    = 2
 	mergeEvery = time.Second
+	// A replica with nothing to merge looks only every idleMergeEvery, for what the horizon has passed.
+	idleMergeEvery = 15 * time.Second
 	// saveEvery bounds what a restart must replay to about what its feeder still holds.
 	saveEvery = 30 * time.Second
 	// noteEvery is about the time in which searches at the peak read a cache's worth of pages.
@@ -60,8 +62,16 @@ func (r *replica) attempt(job string, work func() error) {
 // jitter spreads the work of thousands of replicas that started together.
 func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
 
+// awaitMerge waits until a merge may be due, and reports false if the replica ends first.
+func (r *replica) awaitMerge() bool {
+	idle, cancel := context.WithTimeout(r.ctx, jitter(min(idleMergeEvery, r.feed.CheckpointEvery)))
+	defer cancel()
+	_ = r.changed.Until(idle, func() bool { return r.engine.Stats().Merging }) // It looks either way.
+	return wait.Sleep(r.ctx, jitter(mergeEvery))
+}
+
 func (r *replica) merge() {
-	for wait.Sleep(r.ctx, jitter(mergeEvery)) {
+	for r.awaitMerge() {
 		for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
 			r.attempt("merge", func() (err error) {
 				worked, err = r.engine.Maintain(r.ctx)

@@ -55,6 +55,36 @@ func (s *Shard) Apply(step Step) error {
 	return nil
 }
 
+// PassOver is Apply for a step that changes no location here. It waits for no lock. It reports false,
+// and does nothing, if the step may change one or the shard is busy.
+func (s *Shard) PassOver(step Step) bool {
+	if len(step.Cleared)+len(step.Published) > 0 || !s.write.TryLock() {
+		return false
+	}
+	defer s.write.Unlock()
+	if s.current == nil || step.Epoch <= s.progress.Epoch {
+		return false
+	}
+	concerned := false
+	damage := locations.Guard(func() error {
+		concerned = slices.ContainsFunc(step.Access, s.isConcernedBy)
+		return nil
+	})
+	if concerned || damage != nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advance(step)
+	return true
+}
+
+// isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends. The caller holds write.
+func (s *Shard) isConcernedBy(a *wire.AccessChange) bool {
+	hasLocations := func(r run) bool { return len(r.With(locations.ByRepo, a.Repo)) > 0 }
+	return a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
+}
+
 // advance moves progress and pending on. The caller holds write and mu.
 func (s *Shard) advance(step Step) {
 	hadGap := s.progress.hasGap()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -11,6 +12,9 @@ import (
 // scrubPiece is how much a scrub reads between pauses.
 const scrubPiece = 1 << 20
 
+// scrubBuffers are shared, since a scrub spends nearly all of its day in pauses.
+var scrubBuffers = sync.Pool{New: func() any { return new([scrubPiece]byte) }}
+
 // Scrub reads every stored byte from disk and checks it. That finds what no search would, such as
 // a file that is gone or has changed since it was read into memory, before a restart needs it.
 //
@@ -18,15 +22,14 @@ const scrubPiece = 1 << 20
 // meanwhile, so a slow scrub doesn't keep what a merge has replaced.
 func (s *Shard) Scrub(ctx context.Context, pause func(ctx context.Context, bytes int) error) error {
 	return s.call(ctx, func(ctx context.Context) error {
-		buffer := make([]byte, scrubPiece)
 		for _, part := range s.filesOnDisk() {
 			for _, file := range part.files {
 				for at := int64(0); at < file.Checksums.Size() && part.holdIfKept(); at += scrubPiece {
-					piece := buffer[:min(scrubPiece, file.Checksums.Size()-at)]
+					piece := int(min(scrubPiece, file.Checksums.Size()-at))
 					err := sched.Process.Whole(ctx, sched.Scrubbing, func() error { return readAfresh(file, piece, at) })
 					part.drop()
 					if err == nil && pause != nil {
-						err = pause(ctx, len(piece))
+						err = pause(ctx, piece)
 					}
 					if err != nil {
 						return err
@@ -71,12 +74,14 @@ func (f *storedFiles) holdIfKept() bool {
 	return false
 }
 
-func readAfresh(file disk.Stored, into []byte, at int64) error {
+func readAfresh(file disk.Stored, size int, at int64) error {
 	reader, err := file.OpenReader()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	_, err = reader.ReadAt(into, at)
+	buffer := scrubBuffers.Get().(*[scrubPiece]byte)
+	defer scrubBuffers.Put(buffer)
+	_, err = reader.ReadAt(buffer[:size], at)
 	return err
 }
