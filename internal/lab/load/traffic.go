@@ -50,6 +50,8 @@ type Traffic struct {
 	CopiedFiles int
 	// TinyPushers is how many clients create repositories of one small file without pause.
 	TinyPushers int
+	// Linger, if it isn't 0, gives up the pushes that are still unanswered so long after the end.
+	Linger time.Duration
 }
 
 // Burst is a time of more traffic, counted from the start.
@@ -141,6 +143,9 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	start := time.Now().Add(leadTime)
 	ctx, cancel := context.WithDeadline(ctx, start.Add(t.Duration))
 	defer cancel()
+	if t.Linger > 0 {
+		push = until(start.Add(t.Duration+t.Linger), push)
+	}
 	searches := func(at time.Duration) float64 {
 		if t.RampTo == 0 {
 			return t.Searches * t.Burst.factor(at, t.Burst.Searches)
@@ -183,6 +188,14 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	p.run = Run{}
 	slices.SortFunc(run.Samples, func(a, b Sample) int { return a.Due.Compare(b.Due) })
 	return run
+}
+
+func until(deadline time.Time, e event) event {
+	return func(ctx context.Context, random *rand.Rand, due time.Time) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		e(ctx, random, due)
+	}
 }
 
 func fork(random *rand.Rand) *rand.Rand {

@@ -29,7 +29,7 @@ type flood struct {
 
 // phase is a part of a flood.
 type phase struct {
-	searches, acknowledged load.Summary
+	searches load.Summary
 	// accepted is the pushes a second that were answered in it, whenever they were due.
 	accepted float64
 	// The person's pushes are timed from their start to the acknowledgement, and from that until they are searchable.
@@ -37,11 +37,11 @@ type phase struct {
 }
 
 // PushFlood plays traffic with so many times its pushes, for as long as the traffic lasts.
-// Half as long is played before that, and as long again after the time to recover.
+// Half as long is played before that, and again after the time to recover.
 func (s *Stage) PushFlood(ctx context.Context, traffic load.Traffic, times float64) error {
 	length := traffic.Duration
 	burst := load.Burst{From: length / 2, Until: length/2 + length, Pushes: times - 1}
-	traffic.Burst, traffic.Duration = burst, burst.Until+recovery+length
+	traffic.Burst, traffic.Duration, traffic.Linger = burst, burst.Until+recovery+length/2, time.Second
 	f, err := s.flood(ctx, traffic)
 	if err != nil {
 		return err
@@ -55,7 +55,8 @@ func (s *Stage) PushFlood(ctx context.Context, traffic load.Traffic, times float
 	s.goal(during.searches.MS(0.99) <= 250, "search p99 during it: %s ms (goal 250)", load.Number(during.searches.MS(0.99)))
 	worst := min(during.accepted, after.accepted)
 	s.goal(worst >= 0.9*calm.accepted, "%.0f pushes/s accepted at worst, and %.0f before (goal 90%%)", worst, calm.accepted)
-	s.goal(during.personSearchable.MS(1) <= 10_000 && after.personSearchable.MS(1) <= 2000, "accepted pushes were searchable within %s ms during it, and %s after (goals 10000 and 2000)",
+	recovered := after.personSearchable.Count() > 0 && after.personSearchable.MS(1) <= 2000
+	s.goal(during.personSearchable.MS(1) <= 10_000 && recovered, "accepted pushes were searchable within %s ms during it, and %s after (goals 10000 and 2000)",
 		load.Number(during.personSearchable.MS(1)), load.Number(after.personSearchable.MS(1)))
 	return nil
 }
@@ -152,26 +153,23 @@ func (s *Stage) requireOnly(ctx context.Context, repo, blob string) error {
 func (s *Stage) notePhase(name string, f *flood, from, to time.Duration) phase {
 	start, end := f.began.Add(from), f.began.Add(to)
 	due, person := load.Between(f.Samples, start, end), load.Between(f.person, start, end)
+	answered := answeredBetween(f.Samples, start, end)
 	p := phase{
-		searches: load.Summarize(due, load.ClassOrdinary), acknowledged: load.Summarize(due, load.ClassPush), accepted: acceptedRate(f.Samples, start, end),
+		searches: load.Summarize(due, load.ClassOrdinary), accepted: float64(answered.Count()) / (to - from).Seconds(),
 		personAcknowledged: load.Summarize(person, load.ClassAcknowledged), personSearchable: load.Summarize(person, load.ClassSearchable),
 	}
 	s.note("%s: %d of %d searches bad, %s; %.0f pushes/s answered in %s; a person's %d acknowledged in %s, searchable %s later",
-		name, p.searches.Bad, p.searches.Count(), spread(p.searches), p.accepted, spread(p.acknowledged),
+		name, p.searches.Bad, p.searches.Count(), spread(p.searches), p.accepted, spread(answered),
 		p.personAcknowledged.Count(), spread(p.personAcknowledged), spread(p.personSearchable))
 	return p
 }
 
-// acceptedRate returns how many pushes a second were acknowledged between two moments.
-func acceptedRate(samples []load.Sample, start, end time.Time) float64 {
-	count := 0
-	for _, sample := range samples {
+// answeredBetween summarizes the pushes that were acknowledged between two moments, each from when it was due.
+func answeredBetween(samples []load.Sample, start, end time.Time) load.Summary {
+	return load.Summarize(slices.DeleteFunc(slices.Clone(samples), func(sample load.Sample) bool {
 		answered := sample.Due.Add(sample.Wait)
-		if sample.Class == load.ClassPush && !sample.Bad() && answered.After(start) && answered.Before(end) {
-			count++
-		}
-	}
-	return float64(count) / end.Sub(start).Seconds()
+		return sample.Bad() || answered.Before(start) || answered.After(end)
+	}), load.ClassPush)
 }
 
 // spread gives the p50 and the p99.

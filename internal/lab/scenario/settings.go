@@ -20,7 +20,7 @@ func (s *Stage) HugeSettings(ctx context.Context, traffic load.Traffic) error {
 	}
 	stars := s.Corpus.Monorepo().Settings().Stars
 	return errors.Join(
-		s.changeMonorepo(ctx, traffic, "losing its stars", api.RepoPatch{Stars: new(0)}, true),
+		s.changeMonorepo(ctx, traffic, "gaining stars", api.RepoPatch{Stars: new(stars + 100_000)}, true),
 		s.changeMonorepo(ctx, traffic, "turning private", api.RepoPatch{Public: new(false)}, false),
 		s.changeMonorepo(ctx, traffic, "turning public", api.RepoPatch{Public: new(true), Stars: &stars}, true))
 }
@@ -52,6 +52,7 @@ func (s *Stage) changeMonorepo(ctx context.Context, traffic load.Traffic, name s
 
 // notePushes is for a run that has just ended.
 func (s *Stage) notePushes(run load.Run, began time.Time) {
-	s.note("%.0f pushes/s acknowledged in %s, and searchable in %s", acceptedRate(run.Samples, began, time.Now()),
+	accepted := answeredBetween(run.Samples, began, time.Now()).Count()
+	s.note("%.0f pushes/s acknowledged in %s, and searchable in %s", float64(accepted)/time.Since(began).Seconds(),
 		spread(load.Summarize(run.Samples, load.ClassAcknowledged)), spread(load.Summarize(run.Samples, load.ClassSearchable)))
 }
