@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // The codes of an Error.
@@ -52,6 +53,8 @@ type Error struct {
 	Suggestion string `json:"suggestion,omitempty"`
 	// Blobs lists the ids to upload, with CodeMissingBlobs.
 	Blobs []string `json:"blobs,omitempty"`
+	// RetryAfter is how long to wait before trying again, if the server has said. It travels as the header Retry-After.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // Errorf makes an Error with a formatted message.
@@ -73,4 +76,12 @@ func (e *Error) Status() int {
 func HasCode(err error, code string) bool {
 	var refusal *Error
 	return errors.As(err, &refusal) && refusal.Code == code
+}
+
+// RetryAfter returns how long a refusal says to wait, or zero.
+func RetryAfter(err error) time.Duration {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.RetryAfter
+	}
+	return 0
 }

@@ -30,6 +30,8 @@ import (
 const (
 	// defaultRetryFor outlasts the election of a new leader or the restart of a process.
 	defaultRetryFor = 15 * time.Second
+	// defaultPushRetryFor outlasts a flood of pushes, in which a server may ask for a minute's patience at a time.
+	defaultPushRetryFor = 5 * time.Minute
 	// idleConns keeps a connection for each of a parallel caller's goroutines.
 	idleConns = 64
 	// maxErrorBody holds the ids of a million missing blobs.
@@ -46,7 +48,7 @@ type Config struct {
 	TokenSource func() string
 	// Transport replaces the default transport, for example to trust a private CA.
 	Transport http.RoundTripper
-	// RetryFor bounds the wait after a call first fails. Zero means 15 seconds;
+	// RetryFor bounds the wait after a call first fails. Zero means 15 seconds, or 5 minutes for a push that gets 429;
 	// a negative value means no retries.
 	RetryFor time.Duration
 }
@@ -80,7 +82,7 @@ func New(config Config) (*Client, error) {
 	return &Client{
 		server:   server,
 		token:    config.TokenSource,
-		retryFor: cmp.Or(config.RetryFor, defaultRetryFor),
+		retryFor: config.RetryFor,
 		http: &http.Client{
 			Transport: transport,
 			// Spur never redirects, and following one would hand the token to another server.
@@ -94,6 +96,8 @@ func (c *Client) Server() string { return c.server.Redacted() }
 
 // request is one call to the API.
 type request struct {
+	// retryFor, if set, takes the place of defaultRetryFor.
+	retryFor     time.Duration
 	method, path string
 	query        url.Values
 	header       http.Header
@@ -201,16 +205,16 @@ func (c *Client) send(ctx context.Context, req request, in any, take func(io.Rea
 	waits.InitialInterval = 50 * time.Millisecond
 	var giveUp time.Time
 	for {
-		body, after, err := c.attempt(ctx, req)
+		body, err := c.attempt(ctx, req)
 		if err == nil {
 			err = take(body)
 		}
 		if err == nil || !retryable(err, req.once) {
 			return err
 		}
-		pause := max(after, waits.NextBackOff())
+		pause := max(api.RetryAfter(err), waits.NextBackOff())
 		if giveUp.IsZero() {
-			giveUp = time.Now().Add(c.retryFor)
+			giveUp = time.Now().Add(cmp.Or(c.retryFor, req.retryFor, defaultRetryFor))
 		}
 		if pause > time.Until(giveUp) {
 			return err
@@ -221,7 +225,7 @@ func (c *Client) send(ctx context.Context, req request, in any, take func(io.Rea
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, retryAfter time.Duration, err error) {
+func (c *Client) attempt(ctx context.Context, req request) (io.ReadCloser, error) {
 	target := *c.server
 	target.Path += "/api/v1/" + req.path
 	target.RawQuery = req.query.Encode()
@@ -231,7 +235,7 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	}
 	out, err := http.NewRequestWithContext(ctx, req.method, target.String(), content)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if req.header != nil {
 		out.Header = req.header.Clone()
@@ -247,14 +251,18 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	resp, err := send(out)
 	req.watchdog.awaitEnd()
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK && (req.proof == "" || resp.Header.Get(req.proof) != "") {
-		return resp.Body, 0, nil
+		return resp.Body, nil
 	}
 	defer resp.Body.Close()
-	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Absent or odd: back off as usual.
-	return nil, time.Duration(seconds) * time.Second, c.refusal(resp)
+	err = c.refusal(resp)
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Absent or odd: back off as usual.
+		refusal.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return nil, err
 }
 
 // refusal reads the error from an answer, which may be a proxy's and not Spur's.

@@ -39,10 +39,11 @@ type sourceError struct{ error }
 // Once it returns without an error, the push is durable.
 func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error) {
 	req := request{
-		method: http.MethodPost,
-		path:   "push",
-		header: http.Header{"Content-Type": {"application/jsonl"}},
-		once:   true, // Even its base may have come back, if someone has undone it.
+		method:   http.MethodPost,
+		path:     "push",
+		retryFor: defaultPushRetryFor,
+		header:   http.Header{"Content-Type": {"application/jsonl"}},
+		once:     true, // Even its base may have come back, if someone has undone it.
 	}
 	if push.Wait {
 		req.query = url.Values{"wait": {"true"}}

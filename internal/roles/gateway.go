@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
@@ -140,8 +141,14 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
 	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
+	idler, err := sched.NewIdler()
+	if err != nil {
+		return err
+	}
+	defer idler.Close()
 	cfg.Ingester = ingest.New(ingest.Config{
 		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
+		AwaitIdle: idler.Await,
 	})
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())

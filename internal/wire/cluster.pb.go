@@ -1139,8 +1139,8 @@ type GetRepoResponse struct {
 	// The bytes of all accepted pushes that are not yet published, less the largest
 	// one's, so that a single force-push holds back no other push.
 	PendingBytes uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
-	// How many repositories have such a push.
-	PendingRepos uint32 `protobuf:"varint,80,opt,name=pending_repos,json=pendingRepos,proto3" json:"pending_repos,omitempty"`
+	// How many pushes a second a gateway may begin, so that the shards' backlog stays short.
+	PushRate float32 `protobuf:"fixed32,81,opt,name=push_rate,json=pushRate,proto3" json:"push_rate,omitempty"`
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
@@ -1245,9 +1245,9 @@ func (x *GetRepoResponse) GetPendingBytes() uint64 {
 	return 0
 }
 
-func (x *GetRepoResponse) GetPendingRepos() uint32 {
+func (x *GetRepoResponse) GetPushRate() float32 {
 	if x != nil {
-		return x.PendingRepos
+		return x.PushRate
 	}
 	return 0
 }
@@ -3519,14 +3519,16 @@ func (x *NodeReport) GetFreeBytes() uint64 {
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// It has staged each push accepted up to received, except as pushes says.
+	// It has staged each push accepted up to received, except as the next two say.
 	Received uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
 	// By their sequence numbers, the pending pushes that aren't simply staged.
-	Pushes       map[uint64]PushState `protobuf:"bytes,43,rep,name=pushes,proto3" json:"pushes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=spur.PushState"`
-	Applied      uint64               `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Blobs        uint64               `protobuf:"varint,5,opt,name=blobs,proto3" json:"blobs,omitempty"`
-	ContentBytes uint64               `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
-	IndexBytes   uint64               `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	Pushes map[uint64]PushState `protobuf:"bytes,43,rep,name=pushes,proto3" json:"pushes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=spur.PushState"`
+	// If not zero, the pushes from this one on are UNDER_WAY, except as pushes says. So a backlog makes no report longer.
+	UnderWayFrom uint64 `protobuf:"varint,44,opt,name=under_way_from,json=underWayFrom,proto3" json:"under_way_from,omitempty"`
+	Applied      uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Blobs        uint64 `protobuf:"varint,5,opt,name=blobs,proto3" json:"blobs,omitempty"`
+	ContentBytes uint64 `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	IndexBytes   uint64 `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	// It has merges or sealing to do.
 	Merging bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
 	// The pushes that it has long failed to read, from a store that works.
@@ -3586,6 +3588,13 @@ func (x *ReplicaReport) GetPushes() map[uint64]PushState {
 		return x.Pushes
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetUnderWayFrom() uint64 {
+	if x != nil {
+		return x.UnderWayFrom
+	}
+	return 0
 }
 
 func (x *ReplicaReport) GetApplied() uint64 {
@@ -4488,7 +4497,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xfa\x03\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xf8\x03\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -4500,12 +4509,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\vlag_seconds\x18\x05 \x01(\x01R\n" +
 	"lagSeconds\x12+\n" +
 	"\bmirrored\x18\x96\x01 \x01(\v2\x0e.spur.MirroredR\bmirrored\x12#\n" +
-	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
-	"\rpending_repos\x18P \x01(\rR\fpendingRepos\x12\x18\n" +
+	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x1b\n" +
+	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
 	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"Z\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerJ\x04\bP\x10Q\"Z\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
@@ -4693,11 +4702,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xbf\x03\n" +
+	"\v_free_bytes\"\xe5\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
-	"\x06pushes\x18+ \x03(\v2\x1f.spur.ReplicaReport.PushesEntryR\x06pushes\x12\x18\n" +
+	"\x06pushes\x18+ \x03(\v2\x1f.spur.ReplicaReport.PushesEntryR\x06pushes\x12$\n" +
+	"\x0eunder_way_from\x18, \x01(\x04R\funderWayFrom\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05blobs\x18\x05 \x01(\x04R\x05blobs\x12#\n" +
 	"\rcontent_bytes\x18\x06 \x01(\x04R\fcontentBytes\x12\x1f\n" +

@@ -1125,12 +1125,13 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if m.PendingRepos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingRepos))
+	if m.PushRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.PushRate))))
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0x8d
 	}
 	if m.NeedsFullPush {
 		i--
@@ -3422,6 +3423,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnderWayFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderWayFrom))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Pushes) > 0 {
 		for k := range m.Pushes {
 			v := m.Pushes[k]
@@ -4653,8 +4661,8 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	if m.NeedsFullPush {
 		n += 3
 	}
-	if m.PendingRepos != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingRepos))
+	if m.PushRate != 0 {
+		n += 6
 	}
 	if m.Hash != 0 {
 		n += 10
@@ -5543,6 +5551,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.UnderWayFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderWayFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8565,25 +8576,17 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsFullPush = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingRepos", wireType)
+		case 81:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushRate", wireType)
 			}
-			m.PendingRepos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PendingRepos |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
 			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.PushRate = float32(math.Float32frombits(v))
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
@@ -14325,6 +14328,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Pushes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderWayFrom", wireType)
+			}
+			m.UnderWayFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnderWayFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

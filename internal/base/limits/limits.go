@@ -60,9 +60,9 @@ const (
 	LineBytes = 320 << 20
 	// ZstdWindowBytes is the memory that a compressed body may ask for. Every level up to 21 fits.
 	ZstdWindowBytes = 64 << 20
-	// Pushes is how many of one token a gateway works on at once. It has twice as many places, so no token can take all.
-	Pushes = 1_024
-	// PushQueueTime is how long a large push waits for its turn before it gets 429.
+	// Pushes is how many of one token a gateway has open at once. It has twice as many places, so no token can take all.
+	Pushes = 2_048
+	// PushQueueTime is how long a push waits for its turn, and again for memory, before it gets 429.
 	PushQueueTime = 30 * time.Second
 	// PushTime is how long a push may take to arrive. Until it has, it keeps old data from being deleted.
 	PushTime = time.Hour

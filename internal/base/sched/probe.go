@@ -29,21 +29,26 @@ func (p *Probe) Start() (stop func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pipe = writer
-	go p.receive(reader)
+	go onEachByte(reader, p.noteArrival)
 	return func() { _ = writer.Close() }, nil
 }
 
-func (p *Probe) receive(reader *os.File) {
+// onEachByte reads a pipe until it is closed.
+func onEachByte(reader *os.File, do func()) {
 	defer reader.Close()
 	one := make([]byte, 1)
 	for {
 		if _, err := reader.Read(one); err != nil {
 			return
 		}
-		p.mu.Lock()
-		p.underway, p.took = false, time.Since(p.sent)
-		p.mu.Unlock()
+		do()
 	}
+}
+
+func (p *Probe) noteArrival() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.underway, p.took = false, time.Since(p.sent)
 }
 
 // Wait returns how long a request has lately waited, and has that measured again if it is time to.

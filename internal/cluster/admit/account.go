@@ -35,9 +35,7 @@ type account struct {
 	tickets int
 	left    time.Time
 	held    holdings
-	// arrivedMemory is the part of held that is for bodies that have come.
-	arrivedMemory int64
-	waiting       [kindCount][]*waiter
+	waiting [kindCount][]*waiter
 	// open counts its steps that wait or are in flight, and openTime sums their seconds.
 	open     int
 	openTime fading

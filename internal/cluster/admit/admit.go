@@ -40,8 +40,6 @@ type Need struct {
 	Local bool
 	// Memory is in bytes. It is held until Leave.
 	Memory int64
-	// Arrived says that the memory is for a body that has come. A caller has a further share for that, which its slow uploads can't take.
-	Arrived bool
 }
 
 // Queue is safe for concurrent use.
@@ -212,11 +210,7 @@ func (q *Queue) lacksMemory(a *account, s step, freed int64) bool {
 	} else if s.kind != front || s.Memory >= largeMemory {
 		free -= frontMemory
 	}
-	own := a.held.memory
-	if s.Arrived {
-		own = a.arrivedMemory
-	}
-	return s.Memory > 0 && own+s.Memory > free
+	return s.Memory > 0 && a.held.memory+s.Memory > free
 }
 
 // hasLocalPlace lets a caller begin local work while it holds less than is left free. One cheap step may always begin.

@@ -45,13 +45,12 @@ func (c *Client) Drop() {
 	}
 }
 
-// DropIfAwaited drops a client that has kept its request waiting for so long, and reports whether it is dropped.
-func (c *Client) DropIfAwaited(atLeast time.Duration) bool {
-	since := c.awaitedSince.Load()
-	if since != nil && time.Since(*since) >= atLeast {
-		c.Drop()
+// AwaitedFor returns how long the client has kept its request waiting, or zero if it doesn't now.
+func (c *Client) AwaitedFor() time.Duration {
+	if since := c.awaitedSince.Load(); since != nil {
+		return time.Since(*since)
 	}
-	return c.dropped.Load()
+	return 0
 }
 
 // Await says that the request waits for its client, until Resume.

@@ -49,14 +49,12 @@ type Ticket struct {
 	// step is the last that began. Its Work is zero once it has ended.
 	step   step
 	memory int64
-	// arrived is that of its first need.
-	arrived bool
 }
 
 // Enter waits until a caller's request may begin. If ctx ends first, the error is a
 // rate_limited for the caller. Otherwise the request must Leave, which ctx has no part in.
 func (q *Queue) Enter(ctx context.Context, caller Caller, need Need) (*Ticket, error) {
-	t := &Ticket{q: q, account: q.accountOf(caller), client: ClientOf(ctx), arrived: need.Arrived}
+	t := &Ticket{q: q, account: q.accountOf(caller), client: ClientOf(ctx)}
 	if err := t.Reserve(ctx, need); err != nil {
 		t.Leave()
 		return nil, err
@@ -114,9 +112,6 @@ func (t *Ticket) holdMemory(bytes int64) {
 	t.memory += bytes
 	t.account.held.memory += bytes
 	t.q.held.memory += bytes
-	if t.arrived {
-		t.account.arrivedMemory += bytes
-	}
 	if t.memory > 0 && t.client != nil {
 		t.q.holders[t] = struct{}{}
 	} else {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -207,7 +208,7 @@ func (c *call) finish(err error) string {
 func (c *call) refuse(refusal *api.Error) {
 	switch refusal.Status() {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		c.w.Header().Set("Retry-After", "1")
+		c.w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(refusal.RetryAfter.Seconds())))))
 	case http.StatusUnauthorized:
 		challenge := `Bearer realm="spur"`
 		if c.r.Header.Get("Authorization") != "" {

@@ -43,7 +43,7 @@ func newSink(b *testing.B, shards uint32, trees objstore.Store) (*sink, *Ingeste
 }
 
 func (s *sink) GetRepo(context.Context, *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
-	return &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: s.shards}, Repo: &wire.Repo{Acknowledged: s.last}, Epoch: 1, Head: 1}, nil
+	return &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: s.shards}, PushRate: 1e9, Repo: &wire.Repo{Acknowledged: s.last}, Epoch: 1, Head: 1}, nil
 }
 
 func (s *sink) Submit(_ context.Context, command *wire.Command) (*wire.Result, error) {

@@ -3,14 +3,13 @@ package ingest
 import (
 	"bufio"
 	"bytes"
-	"cmp"
+	"context"
 	"errors"
 	"io"
 	"sync"
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	chunkLines = 4096
 	// longLine is the length past which a line waits on disk until all of it has come.
 	longLine = chunkBytes
+	// A small push's place covers a chunk of freeChunk bytes. A larger one takes chunkMemory, with its files.
+	freeChunk, chunkMemory = 64 << 10, 3 * chunkBytes
 	// headerBytes is several times the longest valid header.
 	headerBytes = 16 << 10
 	// spareBlankLines, beyond one for each file, are skipped. More would let a compressed body run on forever.
@@ -28,10 +29,15 @@ const (
 
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
-	chunks  = sync.Pool{New: func() any { return &chunk{pooled: true} }}
+	// A small push's chunk must take no more memory than its place covers, or its own lines need.
+	smallChunks = sync.Pool{New: func() any { return new(chunk) }}
+	largeChunks = sync.Pool{New: func() any { return new(chunk) }}
 )
 
-var errTooSlow = errors.New("the body is still arriving")
+var (
+	errTooSlow = errors.New("the body is still arriving")
+	errLarge   = errors.New("the body is more than one chunk")
+)
 
 // timedBody fails once its deadline has passed. The gateway ends a read that gets nothing.
 type timedBody struct {
@@ -48,15 +54,13 @@ func (b timedBody) Read(p []byte) (int, error) {
 
 // lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
 type lineReader struct {
-	budgets *Ingester
-	from    account
-	// first holds the memory of the first chunk, if that is over freeChunk, and of its files.
-	first            *admit.Ticket
-	firstMemory      int64
-	pastFirst, aside bool
+	// memory is the push's, and disk is for long lines. It waits for them until ctx ends.
+	ctx    context.Context
+	memory *claim
+	disk   *pool
+	// Unless large is set, it fails with errLarge at a second chunk. charged says that it has taken chunkMemory for the first.
+	large, charged bool
 
-	body    *aheadBody
-	window  *window
 	in      *bufio.Reader
 	recycle func()
 	// line is the number of the last line read, and files how many the header promised.
@@ -70,30 +74,38 @@ type chunk struct {
 	lines []span
 	// long, if set, is a further line, which is the last.
 	long *spooledLine
-	// pooled is false for a first chunk, which must take no more memory than its own lines need.
-	pooled bool
 }
 
 // span is where a line lies in its chunk.
 type span struct{ number, start, end int }
 
-func (in *Ingester) openBody(from account, sent io.Reader, encoding string) (*lineReader, error) {
-	body := &aheadBody{Reader: sent, from: from, disk: &in.ahead}
-	window := &window{budget: in.windows, from: from, waitFor: body.reserve}
-	plain, release, err := in.decompress(window, body, encoding)
+func (in *Ingester) openBody(ctx context.Context, memory *claim, body io.Reader, encoding string) (*lineReader, error) {
+	plain, release, err := in.decompress(ctx, memory, body, encoding)
 	if err != nil {
 		return nil, err
 	}
-	r := &lineReader{budgets: in, from: from, body: body, window: window, in: readers.Get().(*bufio.Reader), recycle: release}
+	r := &lineReader{ctx: ctx, memory: memory, disk: in.budget.disk, in: readers.Get().(*bufio.Reader), recycle: release}
 	r.in.Reset(plain)
 	return r, nil
+}
+
+// peekHeader reads a push's header, and keeps no decoder.
+func (in *Ingester) peekHeader(ctx context.Context, who party, body *arrival) (*api.PushHeader, error) {
+	if body.encoding == "zstd" {
+		awaitFirstBlock(body.peek()) // Its window then waits for no slow client.
+	}
+	lines, err := in.openBody(ctx, in.budget.small.claim(who), body.peek(), body.encoding)
+	if err != nil {
+		return nil, err
+	}
+	defer lines.close()
+	return lines.header()
 }
 
 // close may be called again.
 func (r *lineReader) close() {
 	if r.in != nil {
 		r.recycle()
-		r.body.close()
 		r.in.Reset(nil)
 		readers.Put(r.in)
 		r.in = nil
@@ -120,10 +132,11 @@ func (r *lineReader) header() (*api.PushHeader, error) {
 
 // next returns the next chunk, which the caller must release. Once done is set there are no more.
 func (r *lineReader) next() (*chunk, error) {
-	c := new(chunk)
-	if r.pastFirst {
-		c = chunks.Get().(*chunk)
+	from := &smallChunks
+	if r.large {
+		from = &largeChunks
 	}
+	c := from.Get().(*chunk)
 	var err error
 	for err == nil && !r.done && c.long == nil && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
 		err = r.readLine(c)
@@ -131,40 +144,20 @@ func (r *lineReader) next() (*chunk, error) {
 	if err == nil && (r.seen > r.files || r.done && r.seen < r.files) {
 		err = r.miscounted()
 	}
+	if err == nil && !r.large && !r.done {
+		err = errLarge
+	}
 	if err != nil {
 		c.release()
 		return nil, err
 	}
-	if !r.pastFirst && r.first != nil {
-		unused := max(0, r.firstMemory-int64(c.text.Cap()+c.text.Len()))
-		r.first.Release(unused)
-		r.firstMemory -= unused
+	if r.charged {
+		r.memory.give(int64(max(0, chunkMemory-c.text.Cap()-c.text.Len())))
 	}
-	r.pastFirst = true
 	if r.done {
 		r.close() // A decompressor holds megabytes, and the push has yet to wait for the store and the log.
 	}
 	return c, nil
-}
-
-// standAside moves the first chunk and the window of a large push to their own budget, so that no small push waits for a large one.
-func (r *lineReader) standAside() (err error) {
-	if r.aside {
-		return nil
-	}
-	r.aside = true
-	if r.first != nil {
-		r.first, err = r.from.move(r.first, r.budgets.largeBodies, r.firstMemory)
-	}
-	return cmp.Or(err, r.window.moveTo(r.budgets.largeBodies))
-}
-
-// releaseFirst may be called again.
-func (r *lineReader) releaseFirst() {
-	if r.first != nil {
-		r.first.Leave()
-		r.first = nil
-	}
 }
 
 func (r *lineReader) miscounted() error {
@@ -203,28 +196,26 @@ func (r *lineReader) readLine(c *chunk) error {
 // extend adds part to the chunk's last line, which starts at an offset of its text.
 func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 	if c.long != nil {
-		return c.long.write(part)
+		return c.long.write(r.ctx, part)
 	}
-	if !r.pastFirst && r.first == nil && c.text.Len()+len(part) > freeChunk {
-		if r.first, err = r.body.reserve(r.budgets.firstChunks, firstChunkMemory, "pushes"); err != nil {
-			return unreadable(err)
+	if !r.large && !r.charged && c.text.Len()+len(part) > freeChunk {
+		if err := reserve(r.ctx, r.memory, chunkMemory, "pushes"); err != nil {
+			return err
 		}
-		r.firstMemory = firstChunkMemory
+		r.charged = true
 	}
 	c.text.Write(part)
-	if c.text.Len() <= chunkBytes {
-		return nil
-	}
-	if err := r.standAside(); err != nil {
-		return err
+	if !r.large && c.text.Len() > chunkBytes {
+		return errLarge
 	}
 	if c.text.Len()-start <= longLine {
 		return nil
 	}
-	if c.long, err = r.budgets.newSpooledLine(r.from, r.line); err != nil {
+	c.long, err = newSpooledLine(r.disk.claim(r.memory.party), r.line)
+	if err != nil {
 		return err
 	}
-	err = c.long.write(c.text.Bytes()[start:])
+	err = c.long.write(r.ctx, c.text.Bytes()[start:])
 	c.text.Truncate(start)
 	return err
 }
@@ -233,11 +224,11 @@ func (c *chunk) release() {
 	if c.long != nil {
 		c.long.close()
 	}
-	if !c.pooled {
-		*c = chunk{}
-		return
-	}
 	c.text.Reset()
 	c.lines, c.long = c.lines[:0], nil
-	chunks.Put(c)
+	if c.text.Cap() <= freeChunk {
+		smallChunks.Put(c)
+	} else {
+		largeChunks.Put(c)
+	}
 }

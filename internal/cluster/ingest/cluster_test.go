@@ -48,7 +48,7 @@ type cluster struct {
 	putError     error
 	shardsDown   bool
 	damaged      bool
-	pendingRepos uint32
+	pushRate     float32
 	pendingBytes uint64
 }
 
@@ -61,7 +61,7 @@ type repoModel struct {
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, Store: memstore.New(), epoch: 1, repos: map[string]*repoModel{}, pins: map[*wire.PinRequest]context.Context{}}
+	c := &cluster{t: t, Store: memstore.New(), epoch: 1, pushRate: 1e6, repos: map[string]*repoModel{}, pins: map[*wire.PinRequest]context.Context{}}
 	c.Ingester = New(Config{Catalog: c, Blobs: c, Store: c, Trees: tree.NewStore(c, 1<<24), Recent: bundle.NewRecent(1 << 24), Holder: "here"})
 	return c
 }
@@ -90,7 +90,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
-	now.PendingRepos, now.Damaged = c.pendingRepos, c.damaged
+	now.PushRate, now.Damaged = c.pushRate, c.damaged
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 	}

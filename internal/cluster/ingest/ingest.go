@@ -12,14 +12,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -53,6 +53,8 @@ type Config struct {
 	// Recent gets each bundle once it is stored. Holder is the address at which feeders reach it.
 	Recent *bundle.Recent
 	Holder string
+	// AwaitIdle, if set, is a sched.Idler's Await, by which pushes give way to searches.
+	AwaitIdle func()
 }
 
 // catalogTimeout outlasts the election of a new leader several times over.
@@ -65,37 +67,15 @@ type Ingester struct {
 	cfg    Config
 	groups grouper
 	prover *storeproof.Prover
-	// The bounds on memory. See admit.go.
-	longLines, smallUploads, largeUploads    *semaphore.Weighted
-	places, smallWork                        *admit.Queue
-	windows, firstChunks, largeBodies, spool *admit.Queue
-	// overdraft is held by the one long line that may exceed spoolBudget.
-	overdraft *semaphore.Weighted
-	ahead     aheadFile
-	memory    *memoryPool
-	// working is for parsing and compressing. Decompressing is apart, or a large push would wait behind all that for each piece of its body.
-	working       *restingCores
-	decompressing cores
+	budget *budget
 }
 
 // New returns an Ingester.
 func New(cfg Config) *Ingester {
-	in := &Ingester{
-		cfg:           cfg,
-		places:        admit.NewRoom(2 * limits.Pushes),
-		windows:       admit.NewRoom(windowBudget),
-		firstChunks:   admit.NewRoom(firstChunkBudget),
-		largeBodies:   admit.NewRoom(largeBodyBudget),
-		smallWork:     admit.NewRoom(smallWorkBudget),
-		spool:         admit.NewRoom(spoolBudget),
-		overdraft:     semaphore.NewWeighted(1),
-		working:       newRestingCores(),
-		decompressing: newCores(),
-		memory:        newMemoryPool(memoryBudget),
-		longLines:     semaphore.NewWeighted(longLineBudget),
-		smallUploads:  semaphore.NewWeighted(uploadBudget),
-		largeUploads:  semaphore.NewWeighted(uploadBudget),
+	if cfg.AwaitIdle == nil {
+		cfg.AwaitIdle = func() {}
 	}
+	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle)}
 	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)
 	in.cfg.Catalog = provingCatalog{cfg.Catalog, in.prover}
@@ -128,38 +108,54 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 }
 
 func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.AwaitPushRequest, error) {
-	from := accountOf(ctx, sender)
-	place, err := from.reserveAtOnce(in.places, 1, "pushes")
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	who := party{token: string(sender.TokenHash), client: admit.ClientOf(ctx), cancel: cancel}
+	leave, err := in.budget.places.enter(who.token)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer place.Leave()
-	lines, err := in.openBody(from, timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer lines.close()
-	defer lines.releaseFirst()
-	header, err := lines.header()
+	defer leave()
+	sent := &arrival{encoding: strings.ToLower(encoding), memory: in.budget.arriving, disk: &in.budget.ahead, rest: timedBody{body, time.Now().Add(limits.PushTime)}}
+	defer sent.close()
+	header, err := in.peekHeader(ctx, who, sent)
 	if err != nil {
 		return nil, nil, err
 	}
 	if err := sender.Owners.Check(header.Repo); err != nil {
 		return nil, nil, err
 	}
+	who.owner = state.OwnerOf(header.Repo)
+	landed, err := in.landInTurn(ctx, who, sender, header, sent)
+	return header, landed, err
+}
+
+// landInTurn goes on from a push's header.
+func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, header *api.PushHeader, body *arrival) (*wire.AwaitPushRequest, error) {
+	leave, err := in.budget.places.stay(who)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	endTurn, err := in.budget.awaitTurn(ctx, who)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	before, err := in.getRepo(ctx, header.Repo)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	in.budget.followRate(before.PushRate)
 	p, err := in.newPush(sender, header, before)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := p.proveStore(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	landed, err := p.run(ctx, lines)
-	return header, landed, err
+	p.body, p.endTurn, p.memory = body, endTurn, in.budget.small.claim(who)
+	return p.run(ctx)
 }
 
 func (in *Ingester) getRepo(ctx context.Context, name string) (*wire.GetRepoResponse, error) {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -144,14 +143,23 @@ func TestBacklogHoldsBackOnlyLargePushes(t *testing.T) {
 	})
 }
 
-func TestManyPendingPushesSlowEvenASmallOneAndRefuseNone(t *testing.T) {
-	for pending, delay := range map[uint32]time.Duration{calmBacklog: 0, 2 * calmBacklog: time.Second, 1_000_000: longestDelay} {
+func TestPushesBeginAtTheCatalogsRateAndNeverStop(t *testing.T) {
+	for said, want := range map[float32]float64{100: 100, 0: leastRate} {
 		synctest.Test(t, func(t *testing.T) {
+			const seconds = 10
 			c := newCluster(t)
-			c.pendingRepos = pending
+			c.pushRate = said
+			c.must(full("c1"))
 			began := time.Now()
-			c.must(full("c1"), inline("a", "1"))
-			require.Equal(t, delay, time.Since(began))
+			var pushes sync.WaitGroup
+			for i := range int((1 + seconds) * want) {
+				pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i))) })
+			}
+			time.Sleep(time.Second)
+			c.must(api.PushHeader{Repo: "person/r", Commit: "c", Full: true})
+			require.LessOrEqual(t, time.Since(began), time.Second+3*time.Second/leastRate, "another owner's push takes the next turn")
+			pushes.Wait()
+			require.InEpsilon(t, seconds, time.Since(began).Seconds(), 0.02)
 		})
 	}
 }
@@ -160,32 +168,31 @@ func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		lines := bulk("v", 150, 8000)
-		var others claim
-		require.True(t, c.memory.holdAll(t.Context(), &others, memoryBudget-memoryPerPush))
+		others := c.budget.large.fill(t)
 		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
 		c.must(full("c1"), inline("small", "1"))
-		c.memory.holdOnly(&others, 0)
+		others.end()
 		c.must(full("c2"), lines...)
-		require.EqualValues(t, memoryBudget, c.freeMemory(), "all was given back")
+		c.requireAllGivenBack()
 	})
 }
 
 func TestSlowPushesHoldOnlyWhatTheyHaveSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		const slow = 2 * memoryBudget / memoryPerPush
-		lines := bulk("v", 150, 8000)
+		const slow = 2 * largeMemory / memoryPerPush
+		lines := bulk("v", 190, 8000)
 		var finishes []func() string
 		for i := range slow {
-			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
+			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 185))
 		}
 		time.Sleep(time.Second)
-		require.GreaterOrEqual(t, c.freeMemory(), int64(memoryBudget-slow*(memoryWhileSlow+2*chunkBytes)))
+		require.GreaterOrEqual(t, c.budget.large.free(), int64(largeMemory-slow*(memoryWhileSlow+2*chunkBytes)))
 		c.must(full("c1"), lines...)
 		for _, finish := range finishes {
 			require.Equal(t, "ok", finish())
 		}
-		require.EqualValues(t, memoryBudget, c.freeMemory(), "all was given back")
+		c.requireAllGivenBack()
 	})
 }
 
@@ -201,13 +208,12 @@ func TestZstdWindowsShareABudget(t *testing.T) {
 			_, err := c.Push(t.Context(), Sender{}, &packed, "zstd", false)
 			return outcome(err)
 		}
-		others, err := c.windows.Enter(t.Context(), "others", admit.Need{Memory: windowBudget - 4<<20})
-		require.NoError(t, err)
+		others := c.budget.small.fill(t)
 		require.Equal(t, "ok", send("small", 5))
 		require.Equal(t, api.CodeRateLimited, send("larger", 50))
-		others.Release(4 << 20)
+		others.end()
 		require.Equal(t, "ok", send("larger", 50))
-		require.EqualValues(t, windowBudget-8<<20, c.windows.State().Memory, "it was given back")
+		c.requireAllGivenBack()
 	})
 }
 
@@ -231,7 +237,7 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
 	}
 	require.Empty(t, c.accepts)
-	require.True(t, c.smallUploads.TryAcquire(uploadBudget) && c.largeUploads.TryAcquire(uploadBudget), "all was given back")
+	c.requireAllGivenBack()
 }
 
 func TestATrickledPushIsRefusedAndLetsTheHorizonsGo(t *testing.T) {

@@ -45,10 +45,10 @@ func TestALargeFileIsChargedWhatItTakes(t *testing.T) {
 	for name, member := range map[string]string{"text": `"content":`, "spaced": `"content" :`, "base64": `"content_base64":`} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
-			line, err := c.newSpooledLine(accountOf(t.Context(), Sender{}), 2)
+			line, err := newSpooledLine(c.budget.disk.claim(party{}), 2)
 			require.NoError(t, err)
 			defer line.close()
-			require.NoError(t, line.write([]byte(`{"path":"f",`+member+`"`+text+`"}`)))
+			require.NoError(t, line.write(t.Context(), []byte(`{"path":"f",`+member+`"`+text+`"}`)))
 			var f file
 			parsing := allocatedBy(func() { f, err = line.parse() })
 			require.NoError(t, err)
@@ -62,63 +62,6 @@ func TestALargeFileIsChargedWhatItTakes(t *testing.T) {
 			require.Less(t, len(f.content)+encoding, sealed.memory()+uncounted)
 		})
 	}
-}
-
-func (c *cluster) freeMemory() int64 {
-	c.memory.mu.Lock()
-	defer c.memory.mu.Unlock()
-	return c.memory.freeAfter(0)
-}
-
-// ask begins a claim's wait, and returns a function that reports whether it has ended.
-func ask(t *testing.T, pool *memoryPool, c *claim, need int64) (granted func() bool) {
-	done := make(chan struct{})
-	go func() {
-		if pool.holdAll(t.Context(), c, need) {
-			close(done)
-		}
-	}()
-	synctest.Wait()
-	return func() bool {
-		synctest.Wait()
-		select {
-		case <-done:
-			return true
-		default:
-			return false
-		}
-	}
-}
-
-func TestAPushThatCannotFitBlocksNoneThatCan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := newMemoryPool(100)
-		var first, second, third claim
-		require.True(t, ask(t, pool, &second, 65)())
-		pool.holdOnly(&second, 1)
-		require.True(t, ask(t, pool, &first, 65)())
-		pool.holdOnly(&first, 50)
-
-		secondGoesOn := ask(t, pool, &second, 65)
-		require.False(t, secondGoesOn())
-		require.True(t, ask(t, pool, &first, 65)())
-		require.True(t, ask(t, pool, &third, 10)())
-		pool.holdOnly(&first, 0)
-		require.True(t, secondGoesOn())
-	})
-}
-
-func TestSmallerPushesCannotKeepALargerOneOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := newMemoryPool(100)
-		var working, larger, passes, waits claim
-		require.True(t, ask(t, pool, &working, 40)())
-		largerBegins := ask(t, pool, &larger, 70)
-		require.True(t, ask(t, pool, &passes, 20)())
-		require.False(t, ask(t, pool, &waits, 20)())
-		pool.holdOnly(&working, 0)
-		require.True(t, largerBegins())
-	})
 }
 
 func zstdFrame(t *testing.T, text []byte, window int) []byte {
@@ -141,7 +84,7 @@ func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
 	}
 	c := newCluster(t)
 	open := func(packed []byte) (io.Reader, func()) {
-		plain, release, err := c.decompress(&window{budget: c.windows, waitFor: accountOf(t.Context(), Sender{}).reserve}, bytes.NewReader(packed), "zstd")
+		plain, release, err := c.decompress(t.Context(), c.budget.small.claim(party{}), bytes.NewReader(packed), "zstd")
 		require.NoError(t, err)
 		return plain, release
 	}
@@ -151,12 +94,12 @@ func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
 		_, err := io.ReadFull(plain, got)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(part, got))
-		require.Equal(t, reserved[i], c.windows.State().Memory)
+		require.Equal(t, reserved[i], smallMemory-c.budget.small.free())
 	}
 	_, err := plain.Read(make([]byte, 1))
 	require.Equal(t, io.EOF, err)
 	release()
-	require.Zero(t, c.windows.State().Memory)
+	c.requireAllGivenBack()
 
 	for cut := 1; cut < len(zstdFrame(t, parts[3], windows[3])); cut++ {
 		plain, release := open(packed[:len(packed)-cut])
@@ -182,33 +125,13 @@ func keepDecodersApart(t *testing.T) {
 	t.Cleanup(func() { clear(zstds[:]) })
 }
 
-func TestPushesThatWaitForEachOthersWindowsAreDelayedOnlyOnce(t *testing.T) {
-	keepDecodersApart(t)
-	synctest.Test(t, func(t *testing.T) {
-		const window = 1 << 20
-		c, began := newCluster(t), time.Now()
-		c.windows, c.pendingRepos = admit.NewRoom(2*window), 1_000_000
-		var pushes sync.WaitGroup
-		for i := range 20 {
-			packed := streamed(t, body(repoNumber(i), inline("a", "1")), window)
-			pushes.Go(func() {
-				_, err := c.Push(t.Context(), Sender{}, packed, "zstd", false)
-				assert.NoError(t, err)
-			})
-		}
-		pushes.Wait()
-		require.Less(t, time.Since(began), longestDelay+time.Second)
-	})
-}
-
 func TestASmallPushDoesNotWaitForALargeOnesWindow(t *testing.T) {
 	keepDecodersApart(t)
 	synctest.Test(t, func(t *testing.T) {
 		const window = 1 << 20
 		c := newCluster(t)
-		c.windows = admit.NewRoom(3 * window)
-		var others claim
-		require.True(t, c.memory.holdAll(t.Context(), &others, memoryBudget))
+		c.budget.small = newPool(1)
+		others := c.budget.large.fill(t)
 		var large errgroup.Group
 		packed := streamed(t, body(repoNumber(1), bulk("v", 300, 8000)...), window)
 		large.Go(func() error {
@@ -220,24 +143,24 @@ func TestASmallPushDoesNotWaitForALargeOnesWindow(t *testing.T) {
 		_, err := c.Push(t.Context(), Sender{}, streamed(t, body(full("c1"), inline("a", "1")), 2*window), "zstd", false)
 		require.NoError(t, err)
 		require.Zero(t, time.Since(began))
-		c.memory.holdOnly(&others, 0)
+		others.end()
 		require.NoError(t, large.Wait())
-		require.Zero(t, c.windows.State().Memory)
+		c.requireAllGivenBack()
 	})
 }
 
 func TestLongLinesShareABudgetOfDiskAndAllArrive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		c.spool = admit.NewRoom(4 * spoolStep)
+		c.budget.disk = newPool(2 * spoolStep)
 		var lines []*spooledLine
 		for range 2 {
-			line, err := c.newSpooledLine(accountOf(t.Context(), Sender{}), 2)
+			line, err := newSpooledLine(c.budget.disk.claim(party{}), 2)
 			require.NoError(t, err)
 			lines = append(lines, line)
 		}
-		require.NoError(t, lines[0].write(make([]byte, 3*spoolStep)), "one line may go past the budget")
-		require.Equal(t, api.CodeRateLimited, outcome(lines[1].write([]byte("x"))))
+		require.NoError(t, lines[0].write(t.Context(), make([]byte, 3*spoolStep)), "one line may go past the budget")
+		require.Equal(t, api.CodeRateLimited, outcome(lines[1].write(t.Context(), []byte("x"))))
 		lines[0].close()
 		lines[1].close()
 
@@ -246,48 +169,7 @@ func TestLongLinesShareABudgetOfDiskAndAllArrive(t *testing.T) {
 			pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i), inline("f", strings.Repeat("x", 2*spoolStep)))) })
 		}
 		pushes.Wait()
-		require.Zero(t, c.spool.State().Memory)
-	})
-}
-
-func TestSmallPushesShareABudgetOfWhichASenderHasHalf(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.firstChunks = admit.NewRoom(4 * firstChunkMemory)
-		lines := bulk("v", 20, 8000)
-		var finishes []func() string
-		for i := range 3 {
-			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 15))
-		}
-		require.EqualValues(t, 2*firstChunkMemory, c.firstChunks.State().Memory)
-		c.must(full("c1"), inline("tiny", "1"))
-		_, err := c.Push(t.Context(), Sender{TokenHash: []byte("another")}, body(full("c2"), lines...), "", false)
-		require.NoError(t, err)
-		for _, finish := range finishes {
-			require.Equal(t, "ok", finish())
-		}
-		require.Zero(t, c.firstChunks.State().Memory)
-	})
-}
-
-func TestPushesWaitForTheirCoresButHoldNoneForASlowClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		require.Less(t, cap(c.working.cores), max(2, runtime.GOMAXPROCS(0)))
-		for range cap(c.decompressing) {
-			silent, end := io.Pipe()
-			defer end.Close()
-			go func() { _, _ = c.Push(t.Context(), Sender{}, silent, "gzip", false) }()
-			synctest.Wait()
-			require.Empty(t, c.decompressing)
-		}
-		for range cap(c.working.cores) {
-			c.working.take()
-		}
-		time.AfterFunc(time.Second, c.working.release)
-		began := time.Now()
-		c.must(full("c1"), inline("a", "1"))
-		require.Equal(t, time.Second, time.Since(began))
+		c.requireAllGivenBack()
 	})
 }
 
@@ -307,18 +189,16 @@ func TestOneTokenCannotTakeEveryPlace(t *testing.T) {
 }
 
 func TestALineThatOutgrowsItsBudgetIsStoredBeforeTheNextIsParsed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a gigabyte")
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.putTime, c.putError = time.Second, errors.New("the store is full")
+		c.budget.large = newPool(memoryPerPush + 2*longLine)
 		pushed := make(chan string)
-		go func() { pushed <- c.push(full("c1"), inline("f", strings.Repeat("x", longLineBudget/3))) }()
+		go func() { pushed <- c.push(full("c1"), inline("f", strings.Repeat("x", bundleBytes))) }()
 		time.Sleep(c.putTime / 2)
-		require.False(t, c.longLines.TryAcquire(1))
+		require.Less(t, c.budget.large.free(), int64(-2*bundleBytes))
 		require.Equal(t, api.CodeUnavailable, <-pushed)
-		require.True(t, c.longLines.TryAcquire(longLineBudget))
+		c.requireAllGivenBack()
 	})
 }
 
@@ -340,8 +220,8 @@ func TestAStringIsDecodedOnlyAsFarAsAFileCanGo(t *testing.T) {
 func TestStalledLargePushesAreChargedAndGiveWayToAnotherSenders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		c.memory = newMemoryPool(memoryPerPush + memoryWhileSlow)
-		lines := bulk("v", 150, 8000)
+		c.budget.large = newPool(memoryWhileSlow)
+		lines := bulk("v", 200, 8000)
 		arriving, client := io.Pipe()
 		stalled := admit.NewClient(func() { client.Close() })
 		ended := make(chan error)
@@ -365,6 +245,7 @@ func TestStalledLargePushesAreChargedAndGiveWayToAnotherSenders(t *testing.T) {
 func TestOneSendersLargePushesLeaveRoomForAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
+		c.budget.large = newPool(2 * memoryPerPush)
 		line := inline("f", strings.Repeat("x", 2*longLine))
 		whole := body(repoNumber(1), line).Bytes()
 		refused := make(chan error, limits.Pushes)
@@ -372,8 +253,9 @@ func TestOneSendersLargePushesLeaveRoomForAnothers(t *testing.T) {
 			arriving, client := io.Pipe()
 			defer client.Close()
 			go func() { _, _ = client.Write(whole[:len(whole)-100]) }()
+			ctx := admit.WithClient(t.Context(), admit.NewClient(func() { client.Close() }))
 			go func() {
-				_, err := c.Push(t.Context(), Sender{TokenHash: []byte("slow")}, arriving, "", false)
+				_, err := c.Push(ctx, Sender{TokenHash: []byte("slow")}, arriving, "", false)
 				refused <- err
 			}()
 			time.Sleep(time.Second)
@@ -390,7 +272,7 @@ func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
 		for i := range repos {
 			c.must(repoNumber(i), bulk("v", files, 10)...)
 		}
-		c.smallWork, c.putTime = admit.NewRoom(3*files*memoryPerOp), time.Second
+		c.budget.small, c.putTime = newPool(files*memoryPerOp), time.Second
 		began := time.Now()
 		var pushes sync.WaitGroup
 		for i := range repos {
@@ -399,11 +281,11 @@ func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
 			pushes.Go(func() { assert.Equal(t, "ok", c.push(emptying, inline("README", "moved"))) })
 		}
 		synctest.Wait()
-		require.Equal(t, repos-1, c.smallWork.State().Waiting)
+		require.Len(t, c.budget.small.holders, 1)
 		c.must(full("c1"), inline("a", "1"))
 		require.Less(t, time.Since(began), 3*c.putTime, "a usual push doesn't wait in that line")
 		pushes.Wait()
-		require.Zero(t, c.smallWork.State().Memory)
+		c.requireAllGivenBack()
 	})
 }
 
@@ -421,35 +303,14 @@ func TestPathsThatPackBadlyAreCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.must(full("c1"), inline("a", "1"))
-		c.memory = newMemoryPool(memoryPerPush + 4*sparePathMemory)
+		c.budget.large = newPool(sparePathMemory * 3 / 2)
 		finish := c.stalled(body(change("c1", "c2"), lines...), len(lines)-1)
 		time.Sleep(time.Second)
-		require.Less(t, c.freeMemory(), c.memory.size-sparePathMemory*3/2, "it is charged while its client is slow")
-		began := time.Now()
+		require.Negative(t, c.budget.large.free(), "it is charged while its client is slow")
 		require.Equal(t, api.CodeRateLimited, c.push(change("c1", "other"), lines...))
-		require.Zero(t, time.Since(began))
-		c.must(repoNumber(1), bulk("v", 150, 8000)...)
 		require.Equal(t, "ok", finish())
 		c.must(change("c2", "c3"), lines...)
-		require.Equal(t, c.memory.size, c.freeMemory())
-	})
-}
-
-func TestPushesThatAllNeedMoreDoNotWaitForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := newMemoryPool(100)
-		var first, second claim
-		require.True(t, ask(t, pool, &first, 45)())
-		require.True(t, ask(t, pool, &second, 45)())
-		firstGoesOn := make(chan bool)
-		go func() { firstGoesOn <- pool.holdMore(t.Context(), &first, 70) }()
-		synctest.Wait()
-
-		began := time.Now()
-		require.False(t, pool.holdMore(t.Context(), &second, 70))
-		pool.holdOnly(&second, 0)
-		require.True(t, <-firstGoesOn)
-		require.Zero(t, time.Since(began))
+		c.requireAllGivenBack()
 	})
 }
 
@@ -457,7 +318,7 @@ func TestASmallPushDoesNotWaitForLargeOnesUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.must(full("c1"), bulk("v", shareBytes/100, 10)...)
-		require.True(t, c.largeUploads.TryAcquire(uploadBudget))
+		c.budget.large.fill(t)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := c.Push(ctx, Sender{}, body(full("c2"), inline("README", "moved")), "", false)

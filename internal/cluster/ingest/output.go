@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -19,7 +20,7 @@ import (
 const (
 	// bundleBytes closes a bundle. It leaves each of 2,000 shards a slice of 12 KB, enough to compress well.
 	bundleBytes = 24 << 20
-	// uploadsPerPush leaves part of uploadBudget to other pushes.
+	// uploadsPerPush keep up with parsing on a slow store, and leave spare memory to other pushes.
 	uploadsPerPush = 4
 	// shareBytes is the largest push that shares an object with others. For a larger one, a request of
 	// its own adds little to the cost of storing it.
@@ -149,29 +150,30 @@ func (o *output) fillsSlowly() bool {
 	return time.Since(o.opened) > slowBundle && o.open.size() > idleBundle && len(o.parts) < mostEarlyParts
 }
 
-// upload starts storing the open part. It blocks while too much is on its way, and so slows the client.
+// upload starts storing the open part, with memory that is spare. If none is, it uses the push's own, and so slows the client.
 func (o *output) upload() error {
 	sealed := o.seal()
 	if o.bytes > limits.PushBytes {
 		return api.Errorf(api.CodeTooLarge, splitHint, "a push may bring at most %d GiB of new content", limits.PushBytes>>30)
 	}
-	budget := o.in.smallUploads
+	memory := o.in.budget.small
 	if o.large {
-		budget = o.in.largeUploads
+		memory = o.in.budget.large
 	}
-	weight := int64(min(sealed.memory(), uploadBudget))
-	if budget.Acquire(o.ctx, weight) != nil {
-		return context.Cause(o.ctx)
+	giveBack := memory.borrow(int64(sealed.memory()))
+	if giveBack == nil {
+		err := o.in.store(o.ctx, []*part{sealed}, o.large)
+		return cmp.Or(context.Cause(o.ctx), err)
 	}
 	o.uploads.Go(func() error {
-		defer budget.Release(weight)
+		defer giveBack()
 		err := o.in.store(o.ctx, []*part{sealed}, o.large)
 		if err != nil {
 			o.cancel(err)
 		}
 		return err
 	})
-	return nil
+	return context.Cause(o.ctx)
 }
 
 // flush starts storing the last part, unless it is one for a group.
@@ -259,7 +261,7 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 	}
 	var data []byte
 	var ref *wire.BundleRef
-	in.working.useFor(isLarge, func() { data, ref = shared.Encode() })
+	in.budget.cores.use(isLarge, func() { data, ref = shared.Encode() })
 	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
 	if err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
@@ -59,9 +58,14 @@ type push struct {
 	adds, removes int
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
 	sameBlobs int
-	// memory is a large push's part of memoryBudget, and smallWork a small one's of smallWorkBudget.
-	memory    claim
-	smallWork *admit.Ticket
+
+	body  *arrival
+	lines *lineReader
+	// endTurn lets the next push in line begin.
+	endTurn func()
+	// memory is its part of the small pushes' pool, or of the large ones'. Of that, holdAll has taken working.
+	memory  *claim
+	working int
 	// pathMemory is what it needs for its paths beyond the usual.
 	pathMemory int
 }
@@ -111,19 +115,15 @@ func (p *push) base() string {
 }
 
 // run takes the push from its first file to its acknowledgement. It returns what must happen for it to be searchable.
-func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushRequest, error) {
+func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p.memory = claim{sender: lines.from.sender, client: admit.ClientOf(ctx), cancel: cancel}
-	go p.pin(ctx)
-	if err := p.pace(ctx, lines.from.arrived); err != nil {
-		return nil, err
-	}
+	defer time.AfterFunc(pinAfter, func() { p.pin(ctx) }).Stop()
 	p.out = p.in.newOutput(ctx, p.before)
-	defer p.endSmallWork()
+	defer p.release()
 	defer p.out.close()
 
-	commit, err := p.resolve(ctx, lines)
+	commit, err := p.resolve(ctx)
 	if twice := new(tree.DuplicateError); errors.As(err, &twice) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Give each path once.", "%v", twice)
 	} else if p.isTreesFault(ctx, err) {
@@ -192,8 +192,8 @@ func (p *push) keepConfirming(ctx context.Context, abandon context.CancelCauseFu
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.
 // Without it the push is still safe: the catalog refuses one that a horizon has passed.
 func (p *push) pin(ctx context.Context) {
-	for wait.Sleep(ctx, pinAfter) {
-		if p.in.cfg.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: p.before.Epoch, Objects: p.before.Head}) == nil {
+	for p.in.cfg.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: p.before.Epoch, Objects: p.before.Head}) != nil {
+		if !wait.Sleep(ctx, pinAfter) {
 			return
 		}
 	}
@@ -201,28 +201,22 @@ func (p *push) pin(ctx context.Context) {
 
 // resolve reads the body, gives every operation and new run to p.out, and
 // returns the new commit with the runs that it keeps of the old one.
-func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, error) {
+func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	defer observe(inResolve, time.Now())
-	first, err := lines.next()
+	defer p.holdOnly(0)
+	first, err := p.admit(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !lines.done || first.long != nil || first.text.Len() > chunkBytes || p.old.large() {
-		err = p.admitLarge(ctx, lines)
-		defer p.holdOnly(0)
-	} else {
-		err = p.admitSmall(lines.from)
-	}
-	if err == nil {
-		err = p.prepareOld(ctx)
-	}
-	if err != nil {
+	if err := p.prepareOld(ctx); err != nil {
 		first.release()
 		return nil, err
 	}
-	if err := p.readFiles(ctx, first, lines); err != nil {
+	if err := p.readFiles(ctx, first); err != nil {
 		return nil, err
 	}
+	p.endTurn()
+	p.body.close()
 	if err := p.references.finish(ctx); err != nil {
 		return nil, err
 	}
@@ -266,7 +260,7 @@ type parsed struct {
 }
 
 // readFiles parses chunks on several cores, and takes their files in the body's order.
-func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err error) {
+func (p *push) readFiles(ctx context.Context, c *chunk) (err error) {
 	var queue []*parsed
 	takeAllBut := func(depth int) error {
 		for ; len(queue) > depth; queue[0], queue = nil, queue[1:] {
@@ -287,32 +281,29 @@ func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err 
 		if err != nil {
 			return err
 		}
-		if lines.done {
+		if p.lines.done {
 			return takeAll()
 		}
-		if c, err = p.nextChunk(ctx, lines, takeAll); err != nil {
+		c, err = p.nextChunk(ctx, takeAll)
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// takeLong takes a chunk that ends in a long line, after the earlier ones. It
-// holds the line's memory until the content is on its way to the store, or is stored if the line has outgrown the budget.
+// takeLong takes a chunk that ends in a long line, after the earlier ones. It holds the line's memory until the content is stored, or has memory of its own.
 func (p *push) takeLong(ctx context.Context, c *chunk, takeEarlier func() error) error {
-	weight := int64(min(c.long.memory(), longLineBudget))
+	need := c.long.memory()
 	err := takeEarlier()
 	if err == nil {
-		err = acquire(ctx, p.in.longLines, weight, "large files")
+		err = reserveWithin(ctx, limits.StallTime, p.memory, need, "large files")
 	}
 	if err != nil {
 		c.release()
 		return err
 	}
-	defer p.in.longLines.Release(weight)
-	if err := p.take(ctx, p.startParsing(ctx, c)); err != nil || weight < longLineBudget {
-		return err
-	}
-	return p.out.uploads.Wait()
+	defer p.memory.give(int64(need))
+	return p.take(ctx, p.startParsing(ctx, c))
 }
 
 func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
@@ -320,7 +311,7 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	go func() {
 		defer close(work.done)
 		defer c.release()
-		p.in.working.useFor(p.out.large, func() { work.files, work.err = c.parse() })
+		p.in.budget.cores.use(p.out.large, func() { work.files, work.err = c.parse() })
 		if work.err == nil {
 			work.err = p.old.markUnchanged(ctx, work.files)
 		}

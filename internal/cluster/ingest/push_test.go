@@ -101,7 +101,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.Equal(t, api.CodeInvalidRequest, send(packed.Bytes(), "br"))
 		require.Equal(t, "ok", send(packed.Bytes(), encoding))
 		require.Len(t, c.repos["o/r"].files, 50)
-		require.Zero(t, c.windows.State().Memory, "all was given back")
+		c.requireAllGivenBack()
 	}
 	hugeWindow := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0}
 	_, err := newCluster(t).Push(t.Context(), Sender{}, bytes.NewReader(hugeWindow), "zstd", false)
@@ -247,7 +247,7 @@ func TestTheLargestFiles(t *testing.T) {
 	require.Equal(t, "ok", send("over it", blob.MaxSize+1))
 	require.Equal(t, blob.Oversized([]byte("a")), c.repos["o/r"].files["a"])
 	require.Equal(t, api.CodeTooLarge, send("too long a line", limits.LineBytes))
-	require.True(t, c.longLines.TryAcquire(longLineBudget), "all of the memory was given back")
+	c.requireAllGivenBack()
 }
 
 // FuzzPush leaves the judging to the cluster: whatever lands must be exact.

@@ -3,11 +3,9 @@ package ingest
 import (
 	"context"
 	"os"
-	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 // spooledLine is a long line in a temporary file. However slowly it arrives, it holds no memory that another push needs.
@@ -15,26 +13,20 @@ type spooledLine struct {
 	file         *os.File
 	number, size int
 
-	budgets *Ingester
-	from    account
-	// The tickets hold so many bytes of spoolBudget. A line that has the overdraft needs no more.
-	tickets   []*admit.Ticket
-	reserved  int
-	overdrawn bool
+	// disk holds so many bytes.
+	disk     *claim
+	reserved int
 }
 
-// A line reserves spoolStep bytes at a time. While it lacks them, it tries for the overdraft every overdraftPoll.
-const (
-	spoolStep     = 4 << 20
-	overdraftPoll = 100 * time.Millisecond
-)
+// A line reserves spoolStep bytes at a time.
+const spoolStep = 4 << 20
 
-func (in *Ingester) newSpooledLine(from account, number int) (*spooledLine, error) {
+func newSpooledLine(disk *claim, number int) (*spooledLine, error) {
 	file, err := createSpoolFile()
 	if err != nil {
 		return nil, errSpool(err)
 	}
-	return &spooledLine{file: file, number: number, budgets: in, from: from}, nil
+	return &spooledLine{file: file, number: number, disk: disk}, nil
 }
 
 // createSpoolFile returns a file without a name, which goes when it is closed, even by a crash.
@@ -50,39 +42,22 @@ func createSpoolFile() (*os.File, error) {
 	return file, nil
 }
 
-func (l *spooledLine) write(part []byte) error {
+func (l *spooledLine) write(ctx context.Context, part []byte) error {
 	l.size += len(part)
 	if l.size > limits.LineBytes {
 		return api.Errorf(api.CodeTooLarge, `Use "content_base64" for a file with many escapes, and "oversized": true for one over 100 MiB.`,
 			"line %d is over %d MiB", l.number, limits.LineBytes>>20)
 	}
-	for l.size > l.reserved && !l.overdrawn {
-		if err := l.reserve(); err != nil {
+	for l.size > l.reserved {
+		if err := reserve(ctx, l.disk, spoolStep, "large files"); err != nil {
 			return err
 		}
+		l.reserved += spoolStep
 	}
 	if _, err := l.file.Write(part); err != nil {
 		return errSpool(err)
 	}
 	return nil
-}
-
-// reserve waits for another step of the budget, or for the overdraft.
-func (l *spooledLine) reserve() error {
-	for began := time.Now(); time.Since(began) < limits.PushQueueTime && l.from.ctx.Err() == nil; {
-		ctx, cancel := context.WithTimeout(l.from.ctx, overdraftPoll)
-		ticket, err := l.budgets.spool.Enter(ctx, l.from.sender, admit.Need{Memory: spoolStep})
-		cancel()
-		if err == nil {
-			l.tickets, l.reserved = append(l.tickets, ticket), l.reserved+spoolStep
-			return nil
-		}
-		if l.budgets.overdraft.TryAcquire(1) {
-			l.overdrawn = true
-			return nil
-		}
-	}
-	return busy("this gateway is busy with other large files")
 }
 
 // memory is the most that parse takes: the line, its content, and for an unusual line a copy of that.
@@ -101,12 +76,7 @@ func (l *spooledLine) parse() (f file, err error) {
 
 func (l *spooledLine) close() {
 	_ = l.file.Close() // Nothing in it is needed any more.
-	for _, ticket := range l.tickets {
-		ticket.Leave()
-	}
-	if l.overdrawn {
-		l.budgets.overdraft.Release(1)
-	}
+	l.disk.end()
 }
 
 func errSpool(cause error) error {

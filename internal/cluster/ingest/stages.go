@@ -13,8 +13,8 @@ var (
 		Name: "spur_push_stage_seconds", Help: "The time that a push spent in each stage before it was acknowledged.",
 		Buckets: prometheus.ExponentialBuckets(0.001, math.Sqrt2, 28),
 	}, []string{"stage"})
-	// inRepo reads the repository from the catalog, and inBacklog waits while shards are behind.
-	inRepo, inBacklog = stageSeconds.WithLabelValues("repo"), stageSeconds.WithLabelValues("backlog")
+	// inLine waits for its turn, and inRepo reads the repository from the catalog.
+	inLine, inRepo = stageSeconds.WithLabelValues("backlog"), stageSeconds.WithLabelValues("repo")
 	// inResolve reads the body and compares it with the stored tree.
 	inResolve = stageSeconds.WithLabelValues("resolve")
 	// inStore waits for the push's group, and for that to be written. inWrite is the writing alone, once for each group.

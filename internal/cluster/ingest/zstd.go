@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -13,7 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 )
 
-// freeWindow is the largest zstd window that needs no share of windowBudget. A small body has one this small.
+// freeWindow is the largest zstd window that a push's place covers. A small body has one this small.
 const freeWindow = 128 << 10
 
 // zstds has a pool of decoders for each window size, indexed by its logarithm. A decoder's buffers cost more to make than a
@@ -23,9 +24,10 @@ var zstds [65]sync.Pool
 // zstdReader decodes a body whose frames may each have another window. It holds memory for the largest so far.
 type zstdReader struct {
 	frames frames
-	// reserve waits for a window's memory, and release gives back any that it has.
-	reserve func(bytes int64) error
-	release func()
+	// It holds so many bytes of memory, and waits for them until ctx ends.
+	ctx      context.Context
+	memory   *claim
+	reserved int
 	// Until the first frame there is no decoder.
 	decoder *zstd.Decoder
 }
@@ -52,9 +54,10 @@ func (r *zstdReader) grow() error {
 	r.close()
 	class := max(r.frames.wanted, classOf(freeWindow))
 	if 1<<class > freeWindow {
-		if err := r.reserve(1 << class); err != nil {
+		if err := reserve(r.ctx, r.memory, 1<<class, "compressed pushes"); err != nil {
 			return err
 		}
+		r.reserved = 1 << class
 	}
 	decoder, ok := zstds[class].Get().(*zstd.Decoder)
 	if !ok {
@@ -70,8 +73,8 @@ func (r *zstdReader) close() {
 		_ = r.decoder.Reset(nil)
 		zstds[r.frames.class].Put(r.decoder)
 	}
-	r.release()
-	r.decoder = nil
+	r.memory.give(int64(r.reserved))
+	r.decoder, r.reserved = nil, 0
 }
 
 // classOf returns the logarithm of a window's size, rounded up. A decoder refuses one that is past the limit.
@@ -86,6 +89,19 @@ type frames struct {
 	// left is the bytes before the next header.
 	left                 int64
 	inFrame, hasChecksum bool
+	// blocks counts those that it has begun.
+	blocks int
+}
+
+// awaitFirstBlock reads as much of a zstd body as a decoder needs before it yields anything. It leaves all faults to that.
+func awaitFirstBlock(body io.Reader) {
+	f := frames{body: bufio.NewReader(body), class: math.MaxInt}
+	piece := make([]byte, headerStep)
+	for f.blocks == 0 || f.left > 0 {
+		if _, err := f.Read(piece); err != nil || f.left > headerWithin {
+			return
+		}
+	}
 }
 
 func (f *frames) Read(p []byte) (int, error) {
@@ -142,6 +158,7 @@ func (f *frames) beginBlock() error {
 	if kind == repeatedByte {
 		size = 1
 	}
+	f.blocks++
 	f.left, f.inFrame = headerBytes+size, !isLast
 	if isLast && f.hasChecksum {
 		f.left += checksumBytes

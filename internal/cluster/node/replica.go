@@ -291,8 +291,9 @@ func (r *replica) report() *wire.ReplicaReport {
 	stats := r.engine.Stats()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	pushes, underWayFrom := r.pushStates()
 	return &wire.ReplicaReport{
-		Shard: r.number, Received: r.received.Load(), Pushes: r.pushStates(), Applied: r.applied.Load(),
+		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: r.applied.Load(),
 		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
 		OutdatedBytes: stats.OutdatedBytes,
 	}

@@ -181,21 +181,32 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	return nil
 }
 
-// pushStates returns ReplicaReport.pushes. The caller holds mu.
-func (r *replica) pushStates() map[uint64]wire.PushState {
-	states := map[uint64]wire.PushState{}
+// pushStates returns ReplicaReport.pushes and under_way_from. Pushes are staged in about their order, so few are exceptions. The caller holds mu.
+func (r *replica) pushStates() (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
+	if len(r.pending)+len(r.unstaged) == 0 {
+		return nil, 0
+	}
+	exceptions = map[uint64]wire.PushState{}
+	var lastStaged uint64
 	for seq, s := range r.pending {
 		if s.lacks.Load() {
-			states[seq] = wire.PushState_LACKS_CONTENT
+			exceptions[seq] = wire.PushState_LACKS_CONTENT
+		}
+		if r.unstaged[seq] == nil {
+			lastStaged = max(lastStaged, seq)
 		}
 	}
 	for seq, s := range r.unstaged {
-		states[seq] = wire.PushState_UNDER_WAY
-		if s.failing.Load() {
-			states[seq] = wire.PushState_FAILING
+		switch {
+		case s.failing.Load():
+			exceptions[seq] = wire.PushState_FAILING
+		case seq < lastStaged || s.lacks.Load():
+			exceptions[seq] = wire.PushState_UNDER_WAY
+		default:
+			underWayFrom = min(seq, cmp.Or(underWayFrom, seq))
 		}
 	}
-	return states
+	return exceptions, underWayFrom
 }
 
 func (r *replica) finish(s *staging) {

@@ -166,6 +166,9 @@ func (c *Cluster) Admin(ctx context.Context, call Call) error {
 	_, err := backoff.Retry(ctx, func() (none struct{}, _ error) {
 		g = c.choose(g)
 		last = c.attempt(ctx, g, c.adminToken, writePatience, call)
+		if after := api.RetryAfter(last); after > 0 && api.HasCode(last, api.CodeRateLimited) {
+			return none, &backoff.RetryAfterError{Duration: after}
+		}
 		if last == nil || gatewayFailed(last) || api.HasCode(last, api.CodeRateLimited) {
 			return none, last
 		}

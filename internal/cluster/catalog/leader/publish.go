@@ -109,11 +109,16 @@ func progressOn(replicas []*wire.ReplicaReport, push *state.Pending) staging {
 
 // stateOf counts a replica that hasn't heard of a push as failing.
 func stateOf(replica *wire.ReplicaReport, push *state.Pending) wire.PushState {
-	reported := replica.GetPushes()[push.Push.Seq]
-	if reported == wire.PushState_STAGED && replica.GetReceived() < push.AcceptedEpoch {
+	reported, listed := replica.GetPushes()[push.Push.Seq]
+	switch from := replica.GetUnderWayFrom(); {
+	case listed:
+		return reported
+	case replica.GetReceived() < push.AcceptedEpoch:
 		return wire.PushState_FAILING
+	case from != 0 && push.Push.Seq >= from:
+		return wire.PushState_UNDER_WAY
 	}
-	return reported
+	return wire.PushState_STAGED
 }
 
 // catchingUp returns the reports of a shard's replicas that need only time for the pushes that were
@@ -130,7 +135,8 @@ func (s *survey) catchingUp(shard uint32) (reports []*wire.ReplicaReport) {
 
 // isAtWork reports whether a replica has pushes under way, and none that fails.
 func isAtWork(replica *wire.ReplicaReport) bool {
-	return reportsAny(replica, wire.PushState_UNDER_WAY) && !reportsAny(replica, wire.PushState_FAILING)
+	underWay := replica.GetUnderWayFrom() != 0 || reportsAny(replica, wire.PushState_UNDER_WAY)
+	return underWay && !reportsAny(replica, wire.PushState_FAILING)
 }
 
 func reportsAny(replica *wire.ReplicaReport, wanted wire.PushState) bool {

@@ -37,6 +37,7 @@ type published struct {
 type pushes struct {
 	backlog
 	bySeq map[uint64]*Pending
+	flow  flow
 	// lastPublished holds, by repository, the epoch of its last entry in published that is no refill.
 	lastPublished map[uint32]uint64
 }
@@ -328,6 +329,7 @@ func (t *txn) keepForLag(push *Pending) {
 // settle ends a push's wait.
 func (t *txn) settle(push *Pending) {
 	t.pushes.removeOldest(push.Push.Repo)
+	t.pushes.flow.noteSettled(push, t.meta.AgeUs)
 	t.endEmbargoes(push.Push.Repo, push.Commit.Number)
 	t.keepBundles(push.Push)
 }

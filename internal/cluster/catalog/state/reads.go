@@ -29,7 +29,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
 	resp.Hash, resp.HeadHash = v.Hash(epoch), shortHash(v.meta)
-	resp.PendingRepos, resp.StoreMarker = uint32(len(v.backlog.byRepo)), v.meta.StoreMarker
+	resp.PushRate, resp.StoreMarker = float32(v.pushRate), v.meta.StoreMarker
 	repo := v.repoNamed(req.Name)
 	s := v.newScope(who, epoch, v.meta.Epoch)
 	if repo == nil || !s.mayKnow(repo.Id) {

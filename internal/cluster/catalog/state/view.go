@@ -24,6 +24,8 @@ type moment struct {
 	meta    *wire.Meta
 	layout  *wire.Map
 	backlog backlog
+	// pushRate is that of flow.
+	pushRate float64
 	// embargoes runs from the snapshot horizon on.
 	embargoes embargoes
 	damage    damage
@@ -59,6 +61,7 @@ func (e *edition) release() {
 func (s *State) issue(m moment) {
 	m.backlog, m.issued = s.pushes.backlog, time.Now()
 	m.backlog.byRepo = maps.Clone(m.backlog.byRepo)
+	m.pushRate = s.pushes.flow.rate(s.pushes.bySeq, m.meta.Cluster.Serving().Len(), m.meta.AgeUs)
 	if extra := len(m.changes) - keptChanges; extra > 0 {
 		m.changes, m.changesAfter = m.changes[extra:], m.changes[extra-1].epoch
 	}

@@ -39,13 +39,6 @@ func (c *cluster) halted(whole []byte, sent int, encoding string) (finish func()
 	}
 }
 
-// takeShareOf leaves a sender's pushes that are still arriving no part of a budget.
-func takeShareOf(t *testing.T, budget *admit.Queue, size int64) *admit.Ticket {
-	share, err := budget.Enter(t.Context(), accountOf(t.Context(), Sender{}).sender, admit.Need{Memory: size / 2})
-	require.NoError(t, err)
-	return share
-}
-
 func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 	const window, slow = 1 << 20, 4
 	for encoding, encode := range map[string]func(*testing.T, *bytes.Buffer) []byte{
@@ -56,13 +49,13 @@ func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 			keepDecodersApart(t)
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t)
-				c.firstChunks, c.windows = admit.NewRoom(2*firstChunkMemory), admit.NewRoom(2*window)
+				c.budget.small, c.budget.arriving = newPool(1), newPool(3*pieceBytes)
 				var finishes []func() string
 				for i := range slow {
 					whole := encode(t, body(repoNumber(i), bulk("v", 300, 8000)...))
 					finishes = append(finishes, c.halted(whole, len(whole)/4, encoding))
 				}
-				require.EqualValues(t, firstChunkMemory, c.firstChunks.State().Memory, "the slow ones have only their half")
+				require.EqualValues(t, 1+largeMemory, c.budget.small.free()+c.budget.large.free(), "the slow ones hold nothing")
 
 				for i, files := range []int{20, 125, 300} { // The last is large, and needn't wait either.
 					began := time.Now()
@@ -74,8 +67,7 @@ func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 				for _, finish := range finishes {
 					require.Equal(t, "ok", finish())
 				}
-				require.Zero(t, c.firstChunks.State().Memory+c.windows.State().Memory)
-				require.Nil(t, c.ahead.file)
+				c.requireAllGivenBack()
 			})
 		})
 	}
@@ -84,10 +76,9 @@ func TestASmallPushDoesNotWaitForLargeOnesThatHaveOnlyBegun(t *testing.T) {
 func TestALargePushStandsAsideBeforeItsLineHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		takeShareOf(t, c.firstChunks, firstChunkBudget)
 		whole := body(full("c1"), bulk("v", 2, chunkBytes*9/10)...).Bytes()
 		finish := c.halted(whole, len(whole)-100, "")
-		require.EqualValues(t, firstChunkBudget/2, c.firstChunks.State().Memory)
+		require.EqualValues(t, smallMemory, c.budget.small.free())
 		require.Equal(t, "ok", finish())
 	})
 }
@@ -96,7 +87,7 @@ func TestPushesThatHaveArrivedShareABudgetAndDropNoneOfTheirSenders(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		const pushes = 5
 		c := newCluster(t)
-		c.firstChunks, c.putTime = admit.NewRoom(2*firstChunkMemory), 3*time.Second
+		c.budget.small, c.putTime = newPool(1), 3*time.Second
 		whole := body(full("c1"), bulk("v", 100, 8000)...).Bytes()
 		finish := c.halted(whole, len(whole)/2, "")
 		var burst sync.WaitGroup
@@ -104,7 +95,7 @@ func TestPushesThatHaveArrivedShareABudgetAndDropNoneOfTheirSenders(t *testing.T
 			burst.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i), bulk(repoNumber(i).Repo, 20, 8000)...)) })
 		}
 		synctest.Wait()
-		require.Equal(t, pushes-1, c.firstChunks.State().Waiting)
+		require.Len(t, c.budget.small.holders, 1)
 		burst.Wait()
 		for i := range pushes {
 			require.Equal(t, idOf(*bulk(repoNumber(i).Repo, 1, 8000)[0].Content), c.repos[repoNumber(i).Repo].files["d0/f0"])
@@ -115,19 +106,19 @@ func TestPushesThatHaveArrivedShareABudgetAndDropNoneOfTheirSenders(t *testing.T
 
 func TestABodyThatBreaksWhileItIsReadAheadIsRefused(t *testing.T) {
 	c := newCluster(t)
-	takeShareOf(t, c.firstChunks, firstChunkBudget)
 	broken := io.MultiReader(body(full("c1"), bulk("v", 20, 8000)...), iotest.ErrReader(io.ErrUnexpectedEOF))
 	require.Equal(t, api.CodeInvalidRequest, c.send(broken))
-	require.Nil(t, c.ahead.file)
+	c.requireAllGivenBack()
 }
 
-func TestAPushThatCannotReadAheadWaitsAndIsWhole(t *testing.T) {
+func TestAPushThatCannotReadAheadWaitsAsALargeOneAndIsWhole(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		others := takeShareOf(t, c.firstChunks, firstChunkBudget)
+		c.budget.arriving = newPool(0)
+		others := c.budget.large.fill(t)
 		began := time.Now()
-		time.AfterFunc(time.Second, others.Leave)
+		time.AfterFunc(time.Second, others.end)
 		lines := bulk("v", 40, 8000)
 		c.must(full("c1"), lines...)
 		require.Equal(t, time.Second, time.Since(began))
@@ -135,4 +126,13 @@ func TestAPushThatCannotReadAheadWaitsAndIsWhole(t *testing.T) {
 			require.Equal(t, idOf(*line.Content), c.repos["o/r"].files[line.Path])
 		}
 	})
+}
+
+func TestAHeaderThatNeverComesIsRefused(t *testing.T) {
+	emptyFrame := []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0}
+	packed := append(bytes.Repeat(emptyFrame, headerWithin), zstdFrame(t, body(full("c1")).Bytes(), 1<<20)...)
+	c, sent := newCluster(t), bytes.NewReader(packed)
+	_, err := c.Push(t.Context(), Sender{}, sent, "zstd", false)
+	require.Equal(t, api.CodeInvalidRequest, outcome(err))
+	require.Less(t, len(packed)-sent.Len(), headerWithin+headerStep)
 }

@@ -1,0 +1,71 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// playFlow offers pushes without end to shards that index so many a second. Every stuckEvery-th is never published.
+// It returns the rate of the last 10 of 30 seconds, and the longest wait of a push.
+func playFlow(capacity float64, stuckEvery uint64) (rate float64, longest time.Duration) {
+	const step = 20 * time.Millisecond
+	var f flow
+	pending := map[uint64]*Pending{}
+	var accepted, published, late uint64
+	var mayBegin, mayEnd float64
+	for now := time.Duration(0); now < 30*time.Second; now += step {
+		ageUs := uint64(now.Microseconds())
+		for mayBegin += f.rate(pending, 16, ageUs) * step.Seconds(); mayBegin >= 1; mayBegin-- {
+			accepted++
+			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 5)}
+		}
+		for mayEnd = min(mayEnd, 1) + capacity*step.Seconds(); mayEnd >= 1 && published < accepted; mayEnd-- {
+			published++
+			if published%stuckEvery == 0 {
+				continue
+			}
+			f.noteSettled(pending[published], ageUs)
+			longest = max(longest, time.Duration(ageUs-pending[published].AcceptedAgeUs)*time.Microsecond)
+			delete(pending, published)
+			if now >= 20*time.Second {
+				late++
+			}
+		}
+	}
+	return float64(late) / 10, longest
+}
+
+func TestPushesAreAdmittedAsFastAsShardsIndexThemAndNoFaster(t *testing.T) {
+	for _, capacity := range []float64{30, 300, 3000} {
+		rate, longest := playFlow(capacity, 1<<60)
+		require.InEpsilon(t, capacity, rate, 0.01)
+		require.Less(t, longest, 10*time.Second, capacity)
+	}
+}
+
+func TestPushesThatAreStuckOnOneShardDoNotHoldTheOthersBack(t *testing.T) {
+	rate, _ := playFlow(500, 10)
+	require.InEpsilon(t, 450, rate, 0.01)
+}
+
+func TestGatewaysAreToldARateThatFallsWithTheBacklog(t *testing.T) {
+	h := newHistory(t)
+	rate := func() (rate float32) {
+		h.view(func(v *View) {
+			resp, err := v.GetRepo(&wire.GetRepoRequest{}, dawn)
+			require.NoError(t, err)
+			rate = resp.PushRate
+		})
+		return rate
+	}
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	idle := rate()
+	push := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
+	require.Less(t, rate(), idle)
+	h.publish(push.Seq)
+	require.Greater(t, rate(), idle)
+}

@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+)
+
+const (
+	// arrivingMemory keeps the starts of bodies off the disk, unless a hundred clients are slow.
+	arrivingMemory = 128 << 20
+	// smallMemory is for over a hundred of the largest small pushes. A usual one needs none of it.
+	smallMemory = 384 << 20
+	// largeMemory is for ten imports, or one of 2 M files and six more.
+	largeMemory = 640 << 20
+	// spoolBytes is for the long lines on disk.
+	spoolBytes = 1536 << 20
+	// turnsPerCore keep a core busy though each push first waits some milliseconds for the catalog. A
+	// person's push waits for no more than these, which are parsed in about 10 ms.
+	turnsPerCore = 32
+	// longestTurn ends the turn of a push that waits for its client or the store, and not for a core.
+	longestTurn = 100 * time.Millisecond
+	// leastRate pushes a second begin whatever the shards' backlog. So a person's push waits little behind an import,
+	// and the gateway soon hears of a higher rate. It goes by firstRate until it has heard any.
+	leastRate, firstRate = 10, 1000
+)
+
+// budget is all that the pushes of one gateway share. A push passes through it in this order.
+//
+//  1. It takes a place, or is refused at once. A place stands for a connection and the little memory that a usual push needs.
+//  2. Only its header is read. It then waits in line, where tokens take turns, and a token's owners do. So an import delays only itself,
+//     and what waits costs no work. A few pushes for each core have a turn at once, from there until they are parsed.
+//     They begin no faster than the catalog says that shards can index them.
+//  3. Its first megabyte arrives as it was sent, in spare memory or else on disk. So a slow client holds nothing that another waits for.
+//  4. If that was all of it, it is small. It takes its memory from a pool that never waits for a client, or for a large push.
+//  5. Otherwise it waits for the pool of large pushes, holding nothing. It then streams, and gives most of its memory back whenever its client is slow.
+//     A line that is too long for that memory arrives on disk first.
+//
+// All along, pushes work only while the process has nothing else to do: see cores. So the line moves as fast as searches allow, and no
+// rate has to be guessed. When it is full, a refusal tells each client when there will be room for it, so retries come no faster than they are served.
+type budget struct {
+	places places
+	// The holder of line is the next to have a turn.
+	line                         *pool
+	starts                       *rate.Limiter
+	turns                        chan struct{}
+	ahead                        aheadFile
+	arriving, small, large, disk *pool
+	cores                        *cores
+}
+
+func newBudget(awaitIdle func()) *budget {
+	return &budget{
+		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
+		line:   newPool(1), turns: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)),
+		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
+		cores: newCores(awaitIdle), starts: rate.NewLimiter(firstRate, firstRate),
+	}
+}
+
+// awaitTurn waits in line. endTurn may be called again.
+func (b *budget) awaitTurn(ctx context.Context, who party) (endTurn func(), err error) {
+	defer observe(inLine, time.Now())
+	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
+	defer cancel()
+	first := b.line.claim(who)
+	defer first.end()
+	if first.take(ctx, 1) && b.starts.Wait(ctx) == nil {
+		select {
+		case b.turns <- struct{}{}:
+			end := sync.OnceFunc(func() { <-b.turns })
+			overdue := time.AfterFunc(longestTurn, end)
+			return func() {
+				overdue.Stop()
+				end()
+			}, nil
+		case <-ctx.Done():
+		}
+	}
+	return nil, b.places.refusal()
+}
+
+// followRate takes the catalog's GetRepoResponse.push_rate. A second's worth may begin at once.
+func (b *budget) followRate(perSecond float32) {
+	limit := max(leastRate, perSecond)
+	b.starts.SetLimit(rate.Limit(limit))
+	b.starts.SetBurst(int(limit))
+}
+
+// reserve waits, for as long as a push may, for more of a pool that other things of this kind are using.
+func reserve(ctx context.Context, c *claim, amount int, kind string) error {
+	return reserveWithin(ctx, limits.PushQueueTime, c, amount, kind)
+}
+
+func reserveWithin(ctx context.Context, patience time.Duration, c *claim, amount int, kind string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if !c.take(ctx, int64(amount)) {
+		return busy("this gateway is busy with other %s", kind)
+	}
+	return nil
+}
+
+func busy(format string, args ...any) *api.Error {
+	return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly.", format, args...)
+}
