@@ -1,5 +1,11 @@
 package leader
 
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
 // A process that stays down is taken for lost: its replicas are rebuilt elsewhere, and it is forgotten. That is
 // wrong when most machines are down. They have then hardly all lost their disks, and the rest couldn't hold their
 // shards. So such an outage stops the clock, and starts it anew when it ends, which gives the last machines as long to
@@ -7,6 +13,9 @@ package leader
 
 // isOutage reports whether over half of the machines that aren't drained have no process up.
 func (s *survey) isOutage() bool {
+	if !slices.ContainsFunc(s.roster.layout.Nodes, (*wire.Node).GetDown) {
+		return false
+	}
 	all, up := map[string]bool{}, map[string]bool{}
 	for _, logged := range s.roster.layout.Nodes {
 		if logged.Draining {

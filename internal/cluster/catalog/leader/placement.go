@@ -51,6 +51,8 @@ type replicaSet struct {
 	nodes    []*node
 	leaving  *node
 	standIns []*wire.StandIn
+	// keep lists those that are to stay, as the round began.
+	keep []*node
 	// settled says that it has just the replicas that it should, that all serve, and that this round hasn't changed it.
 	settled bool
 }
@@ -113,7 +115,8 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 
 func (s *survey) newPlanner() *planner {
 	p := &planner{survey: s, sets: sharding.NewTable[*replicaSet](s.roster.placed.Span())}
-	disks, machines := map[string]*disk{}, map[string]bool{}
+	size := len(s.roster.layout.Nodes)
+	disks, machines := make(map[string]*disk, size), make(map[string]bool, size)
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
 		disks[logged.Machine] = cmp.Or(disks[logged.Machine], &disk{})
@@ -130,9 +133,11 @@ func (s *survey) newPlanner() *planner {
 		}
 	}
 	p.want = min(int(s.meta.Cluster.GetReplicas()), len(machines))
-	for _, placement := range s.roster.layout.Placements {
+	sets := make([]replicaSet, p.sets.Len())
+	for i, placement := range s.roster.layout.Placements {
 		shard := placement.Shard
-		p.sets.Set(shard, &replicaSet{nodes: s.roster.placed.At(shard), leaving: s.roster.nodes[placement.Leaving], standIns: placement.StandIns})
+		sets[i] = replicaSet{nodes: s.roster.placed.At(shard), leaving: s.roster.nodes[placement.Leaving], standIns: placement.StandIns}
+		p.sets.Set(shard, &sets[i])
 		p.count(shard)
 	}
 	for _, logged := range s.roster.layout.Nodes {

@@ -15,7 +15,7 @@ import (
 
 // farm is a leader and processes that build each replica within one round.
 type farm struct {
-	t      *testing.T
+	t      testing.TB
 	leader *Leader
 	now    time.Time
 	meta   *wire.Meta
@@ -28,7 +28,7 @@ type farm struct {
 	pushes map[uint64]wire.PushState
 }
 
-func newFarm(t *testing.T, shards, replicas uint32) *farm {
+func newFarm(t testing.TB, shards, replicas uint32) *farm {
 	f := &farm{t: t, leader: New(Config{RebuildAfter: time.Minute}), now: time.Unix(1e9, 0), layout: &wire.Map{}}
 	f.meta = &wire.Meta{Cluster: &wire.Cluster{Shards: shards, Replicas: replicas}}
 	f.leader.TakeOffice(f.now)
@@ -265,4 +265,31 @@ func TestAReplicaThatIsAboutToBeDroppedIsNoCover(t *testing.T) {
 	f.round() // The new replica is listed.
 	f.round() // It serves, and the old one is about to go.
 	require.Len(t, servingAlone(f), 2)
+}
+
+// BenchmarkPlanInAnOutage times the round that finds a third of 1,000 processes lost.
+func BenchmarkPlanInAnOutage(b *testing.B) {
+	f := newFarm(b, 2000, 2)
+	f.add(slices.Repeat([]int{1}, 1000)...)
+	f.settle(2)
+	for _, n := range f.layout.Nodes[:333] {
+		f.lose(n.Machine)
+	}
+	placed := f.layout.Placements
+	f.round()
+	f.layout = &wire.Map{Cluster: f.layout.Cluster, Nodes: f.layout.Nodes, Placements: placed}
+	f.leader.roster.follow(f.layout)
+	for b.Loop() {
+		changes, _ := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+		require.NotEmpty(b, changes)
+	}
+}
+
+func BenchmarkPlanAtRest(b *testing.B) {
+	f := newFarm(b, 2000, 2)
+	f.add(slices.Repeat([]int{1}, 1000)...)
+	f.settle(2)
+	for b.Loop() {
+		(&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+	}
 }

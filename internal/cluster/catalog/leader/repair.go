@@ -26,7 +26,8 @@ func (p *planner) isMissing(shard uint32) bool {
 }
 
 func (p *planner) repairShard(shard uint32) {
-	set, keep := p.sets.At(shard), p.keepers(shard)
+	set := p.sets.At(shard)
+	keep := set.keep
 	isShort := len(keep) < p.want
 	if isShort {
 		if n := p.replacement(shard); n != nil {
@@ -52,7 +53,7 @@ func (p *planner) repairShard(shard uint32) {
 // keepers returns those of a shard's replicas that are to stay, in their order.
 func (p *planner) keepers(shard uint32) []*node {
 	set := p.sets.At(shard)
-	var keep []*node
+	keep := make([]*node, 0, len(set.nodes))
 	for _, n := range set.nodes {
 		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
 		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !sharesMachine(n, keep) {

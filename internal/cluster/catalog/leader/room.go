@@ -29,7 +29,7 @@ type disk struct {
 	replicas, incoming uint64
 }
 
-// count adds a shard's replicas to their nodes' usage.
+// count finds which of a shard's replicas are to stay, and adds them to their nodes' usage.
 func (p *planner) count(shard uint32) {
 	for _, n := range p.nodesOf(shard) {
 		n.held = append(n.held, shard)
@@ -41,7 +41,9 @@ func (p *planner) count(shard uint32) {
 			n.restoring++
 		}
 	}
-	for _, n := range p.keepers(shard) {
+	set := p.sets.At(shard)
+	set.keep = p.keepers(shard)
+	for _, n := range set.keep {
 		n.load++
 		n.guests += p.mobility(n, shard)
 	}

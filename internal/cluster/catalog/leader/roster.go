@@ -39,6 +39,8 @@ type node struct {
 	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
+	// standing is as of the last decision.
+	standing standing
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
 	// usage is worked out anew for each round of placement.
@@ -113,20 +115,34 @@ const (
 )
 
 func (s *survey) standing(n *node, shard uint32) standing {
-	replica, silence := n.replicas[shard], s.silence(n)
+	return s.replicaStanding(s.nodeStanding(n), n.replicas[shard])
+}
+
+// nodeStanding returns the best that any of a node's replicas can have.
+func (s *survey) nodeStanding(n *node) standing {
 	switch {
 	case s.isDown(n):
 		return absent
 	case n.heard.IsZero():
 		return unheard
+	case s.silence(n) >= quietAfter:
+		return lagging
+	}
+	return current
+}
+
+func (s *survey) replicaStanding(ofNode standing, replica *wire.ReplicaReport) standing {
+	switch {
+	case ofNode < lagging:
+		return ofNode
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
 	case replica.OutdatedBytes > 0: // It is indexing what an earlier release stored.
 		return absent
-	case silence >= quietAfter || replica.Applied < s.meta.Visible:
+	case replica.Applied < s.meta.Visible:
 		return lagging
 	}
-	return current
+	return ofNode
 }
 
 // inSync holds the reports of a shard's replicas in the best standing. The report of an unheard replica is nil.
@@ -140,10 +156,13 @@ func (s *survey) findInSync() {
 	if s.synced.Span() != s.roster.placed.Span() {
 		s.synced = sharding.NewTable[inSync](s.roster.placed.Span())
 	}
+	for _, n := range s.roster.nodes {
+		n.standing = s.nodeStanding(n)
+	}
 	for shard, nodes := range s.roster.placed.All() {
 		best := inSync{reports: s.synced.At(shard).reports[:0]}
 		for _, n := range nodes {
-			standing := s.standing(n, shard)
+			standing := s.replicaStanding(n.standing, n.replicas[shard])
 			if standing > best.standing {
 				best = inSync{best.reports[:0], standing}
 			}

@@ -23,6 +23,8 @@ type node struct {
 	onlySlow bool
 	// lacksContent has it say so of every push that it has staged.
 	lacksContent bool
+	// outdatedBytes is what each replica reports as such.
+	outdatedBytes uint64
 }
 
 type location struct {
@@ -107,7 +109,7 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 		}
 		n.apply(r, u, shard)
 	}
-	report.Applied = r.applied
+	report.Applied, report.OutdatedBytes = r.applied, n.outdatedBytes
 	return report
 }
 

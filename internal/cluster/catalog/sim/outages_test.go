@@ -70,10 +70,6 @@ func setDown(down bool, hosts ...*host) {
 
 func (f *fleet) layout() *wire.Map { return read(f.world, (*state.View).Map) }
 
-func (f *fleet) status() *wire.ClusterStatus {
-	return read(f.world, func(v *state.View) *wire.ClusterStatus { return f.leader.Status(f.now, v) })
-}
-
 func (f *fleet) work(h *host, layout *wire.Map) {
 	report := &wire.NodeReport{Node: &wire.Node{Name: h.name, Machine: h.name}}
 	for _, p := range layout.Placements {

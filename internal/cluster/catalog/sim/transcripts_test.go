@@ -240,3 +240,15 @@ func TestReplicasFollowMachinesThatComeAndGo(t *testing.T) {
 	require.Empty(t, w.run(&wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: "n1", Draining: true}}}))
 	require.Equal(t, []int{3, 0, 3}, loads(w))
 }
+
+func TestAReplicaThatIsIndexingOldContentDoesNotServe(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	status := func() []uint64 {
+		w.settle(1)
+		return []uint64{uint64(w.status().Serving), w.status().OutdatedBytes}
+	}
+	w.nodes[0].outdatedBytes = 10
+	require.Equal(t, []uint64{0, 10 * shards}, status())
+	w.nodes[0].outdatedBytes = 0
+	require.Equal(t, []uint64{shards, 0}, status())
+}

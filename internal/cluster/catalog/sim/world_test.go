@@ -106,6 +106,10 @@ func read[T any](w *world, f func(*state.View) T) (value T) {
 	return value
 }
 
+func (w *world) status() *wire.ClusterStatus {
+	return read(w, func(v *state.View) *wire.ClusterStatus { return w.leader.Status(w.now, v) })
+}
+
 func (w *world) append(batch *wire.Batch) {
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, "leader", w.now.UnixMilli()
 	payload, err := batch.MarshalVT()
