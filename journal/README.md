@@ -25,6 +25,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [read-not-run-shards](read-not-run-shards.md) | The same for shards |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
+| [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
 | **The index** | |
 | [index-layout](index-layout.md) | Which grams are indexed, and what a posting points to |
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
@@ -64,6 +65,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
 | [placement-through-outages](placement-through-outages.md) | What is rebuilt when many machines are lost, where, and how the layout goes back |
+| [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |

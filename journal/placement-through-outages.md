@@ -11,6 +11,11 @@ Placement had been tested by replacing machines ten at a time. Four trials on re
 | 6 of 18 lost, 60 of 540 shards with them | Answers were partial until 356 of 360 replicas were rebuilt | Repairs went by shard number |
 | 8 of 24 lost, and back again | 24 runs became 85, and a search called 19 processes, not 12 | Nothing remembered the layout |
 
+Now the first ends with 20 shards on each machine, the second moves nothing, and the third is whole again after 100 replicas.
+
+On 1,000 processes, a round of planning takes 2.7 to 2.9 ms at rest, as before. The round that finds a third of them lost takes 53 to 55 ms, where it took 99 to 119
+(`BenchmarkPlanAtRest` and `BenchmarkPlanInAnOutage`, three runs each, in turn with d26cf91).
+
 ## A move names the replica that leaves
 
 The map used to list only a move's new replica. When that served, the leader dropped whichever old one was on the fullest process. That guess is
@@ -37,6 +42,7 @@ because each early machine takes more than its share until the next arrives.
 Real processes then ended with 35 and 41 runs, where the simulation had 24. Its restores all took the same time, and no machine came back a moment
 before the others. With both added, it showed three more faults. A process gave its own replicas away while its stand-ins were busy. Lost
 processes were forgotten in mid-rebuild, so later stand-ins recorded too small a cluster. And a stand-in that was moving was counted twice against its home.
+After those fixes, three trials on real processes each ended with 24 runs and 12 calls.
 
 We didn't build a planner that computes the ideal runs and converges on them. It needs no memory, but the ideal runs all shift when one
 machine joins. On paper that moves about a quarter of all replicas, where one machine's share would do.
