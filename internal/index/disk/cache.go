@@ -139,7 +139,6 @@ func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
 	if !isFrame(n) {
 		return 0
 	}
-	if true {return copy(dst, c.page(n)[offset:])}
 	f := c.frame(n)
 	f.mu.Lock()
 	if f.key == key {
