@@ -30,8 +30,6 @@ const (
 	// Such early hedges come out of a budget, which holds up to savedHedges.
 	SearchHedge = 10 * time.Millisecond
 	savedHedges = 20
-	// leaderHedge is longer, as a write waits for the log and for shards.
-	leaderHedge = 400 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
 	retryPause = 50 * time.Millisecond
 	// callTimeout outlasts an election in etcd followed by one among catalogs.
@@ -46,12 +44,13 @@ const (
 // that need it. Its errors are *api.Error. It is safe for concurrent use.
 type Client struct {
 	replicas []wire.CatalogClient
-	// The replicas that last served a Begin, any other read, and a call for the leader.
-	beginReplica, reader, leader atomic.Int32
-	hedges                       hedge.Budget
-	seeks                        *rate.Limiter
-	names                        *names
-	pins                         sharedPins
+	// The replicas that last served a Begin, and any other read.
+	beginReplica, reader atomic.Int32
+	leader               *leadership
+	hedges               hedge.Budget
+	seeks                *rate.Limiter
+	names                *names
+	pins                 sharedPins
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
 	// reportFailed says that the last report didn't reach the leader.
@@ -67,7 +66,7 @@ func New(pool *rpc.Pool, addrs []string) *Client {
 
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
 func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
-	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
+	c := &Client{replicas: replicas, leader: newLeadership(), seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
 	c.beginReplica.Store(int32(first))
 	c.reader.Store(int32(first))
 	return c
@@ -87,18 +86,18 @@ func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *ato
 	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: SearchHedge, MayHedge: mayHedge, Limit: callTimeout}, m, req)
 }
 
-func askLeader[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
-	return call(ctx, c, &c.leader, leaderHedge, callTimeout, orUnlisted(c, m), req)
-}
-
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
 func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
 	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: delay, Limit: limit}, m, req)
 }
 
 func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m method[Req, Resp], req Req) (Resp, error) {
+	return tryEach(ctx, c, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
+}
+
+func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
 	policy.Peers, policy.Pause, policy.Final = len(c.replicas), retryPause, rpc.IsFinal
-	resp, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
+	resp, err := hedge.Call(ctx, policy, attempt)
 	if !rpc.IsFinal(err) {
 		return resp, rpc.Unavailable("no catalog answered: %v", err)
 	}
@@ -113,11 +112,11 @@ func (c *Client) seekLeader(ctx context.Context) {
 		return
 	}
 	go func() {
-		_, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{})
+		_, err := call(context.WithoutCancel(ctx), c, &c.leader.favourite, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{})
 		if err != nil {
 			return
 		}
-		leader := c.leader.Load()
+		leader := c.leader.favourite.Load()
 		follower := (int(leader) + 1 + rand.IntN(len(c.replicas)-1)) % len(c.replicas)
 		c.beginReplica.Store(leader)
 		c.reader.CompareAndSwap(leader, int32(follower))
@@ -190,7 +189,7 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	const longestPause = time.Second
 	shardsHave := orRelayed(c, wire.CatalogClient.ShardsHave, wire.CatalogClient.RelayShardsHave)
 	for pause := retryPause; ; pause = min(2*pause, longestPause) {
-		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, orUnlisted(c, shardsHave), req)
+		resp, err := askLeaderWithin(ctx, c, time.Hour, shardsHave, req)
 		if err != nil || resp.Have {
 			return visible, err
 		}
@@ -209,7 +208,8 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 
 // Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
-	feeders, err := askLeader(ctx, c, wire.CatalogClient.Report, req)
+	// A process makes one report at a time, and writes wait for reports. So it looks for the leader however many others do.
+	feeders, err := call(ctx, c, &c.leader.favourite, leaderHedge, callTimeout, orUnlisted(c, wire.CatalogClient.Report), req)
 	c.reportFailed.Store(err != nil)
 	if feeders.GetStandingIn() {
 		c.reportToAll(context.WithoutCancel(ctx), req)
@@ -270,6 +270,7 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	if err != nil {
 		return nil, err
 	}
+	c.leader.lastWrite.Store(new(time.Now()))
 	if r := result.Refusal; r != nil {
 		return nil, &api.Error{Code: r.Code, Message: r.Message, Hint: r.Hint}
 	}
