@@ -132,14 +132,16 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	go store.Report(backend)
 	cfg.Store, cfg.Trees = store, tree.NewStore(store, treeCacheBytes)
 	shards := fanout.NewRouter(p.Pool)
-	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt})
+	owners := fanout.NewOwners(&shards.Spread, p.Addr, func(peer string) wire.RangesClient { return wire.NewRangesClient(p.Pool.Mux(peer)) })
+	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(&shards.Spread))
+	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: owners.List})
 	feed.Register(p.Server)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
-	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
+	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
 	idler, err := sched.NewIdler()
 	if err != nil {

@@ -6,33 +6,40 @@ import (
 )
 
 const (
-	// A request is wide if it has at least wideRoutes routes. Departures of wide requests are gapPerRoute apart
-	// for each route, up to longestGap. That is a few times as long as a gateway's machine spends on their packets.
+	// A request is wide if it has at least wideRoutes routes. A departure follows the last by gapPerRoute for each route
+	// that the last went to, up to longestGap. That is a few times as long as a gateway's machine spends on their packets.
 	wideRoutes  = 48
 	gapPerRoute = 150 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
 )
 
-// departures batches a gateway's wide requests. A lone request leaves at once. Those that come soon after it wait
-// for the next departure, and then go to the same replicas, so that each process gets one packet for them all.
-// A busy gateway's machine spends more on packets than on anything else, and searches wait in its queue of packets.
+// departures batches a gateway's wide requests, and the parts of them. A lone request leaves at once. Those that come soon after it
+// wait for the next departure, and then go to the same replicas, so that each process gets one packet for them all.
+// So however many searches there are, a gateway sends at most one such packet in each gapPerRoute, unless its range is very long.
 type departures struct {
 	mu sync.Mutex
 	// last is the time of the latest departure, as a reading of clock. It may be in the future.
 	last time.Duration
-	// count numbers the departures.
-	count uint64
+	// count numbers the departures, and routes counts those that the latest goes to.
+	count  uint64
+	routes int
 }
 
-// next returns how long a request for so many routes is to wait, and the rotation that all in its departure share.
-func (d *departures) next(routes int) (wait time.Duration, rotation uint64) {
+// next returns how long a request is to wait, and the rotation that all in its departure share.
+func (d *departures) next(groups []*group) (wait time.Duration, rotation uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := clock()
 	if d.last <= now {
-		gap := min(longestGap, time.Duration(routes)*gapPerRoute)
-		d.last = max(now, d.last+gap)
+		gap := min(longestGap, time.Duration(d.routes)*gapPerRoute)
+		d.last, d.routes = max(now, d.last+gap), 0
 		d.count++
+	}
+	for _, g := range groups {
+		if g.route.departure != d.count {
+			g.route.departure = d.count
+			d.routes++
+		}
 	}
 	return d.last - now, d.count
 }

@@ -12,9 +12,13 @@ func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 		const routes = 100
 		gap := routes * gapPerRoute
 		var d departures
+		groups := make([]*group, routes)
+		for i := range groups {
+			groups[i] = &group{route: &Route{}}
+		}
 		next := func(after time.Duration) []any {
 			time.Sleep(after)
-			wait, rotation := d.next(routes)
+			wait, rotation := d.next(groups)
 			return []any{wait, int(rotation)}
 		}
 		require.Equal(t, []any{time.Duration(0), 1}, next(0))

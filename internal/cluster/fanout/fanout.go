@@ -1,5 +1,5 @@
 // Package fanout sends one request to the processes that hold many shards, and gathers their
-// answers. A gateway asks each process itself, so there is one hop, and one level of hedging.
+// answers. A Spread asks each process itself. Owners lets several gateways share that work, in a wide cluster.
 //
 // It never fails for want of a shard. An answer lists the shards that
 // were heard from, and a Verdict says which of the rest were only late. The others are missing.
@@ -37,9 +37,9 @@ type Spread struct {
 	departures         departures
 }
 
-// awaitMap reports whether Route can be used.
+// awaitMap is hasMap, after a wait for the first map.
 func (s *Spread) awaitMap(ctx context.Context) bool {
-	if s.mapped == nil {
+	if s.hasMap() {
 		return true
 	}
 	select {
@@ -47,11 +47,16 @@ func (s *Spread) awaitMap(ctx context.Context) bool {
 	case <-s.mapOverdue:
 	case <-ctx.Done():
 	}
+	return s.hasMap()
+}
+
+// hasMap reports whether Route can be used.
+func (s *Spread) hasMap() bool {
 	select {
 	case <-s.mapped:
 		return true
 	default:
-		return false
+		return s.mapped == nil
 	}
 }
 

@@ -61,6 +61,9 @@ func (h *health) stateAt(now time.Duration) state {
 	return h.state
 }
 
+// seemsGone reports whether a request had better not count on the peer.
+func (h health) seemsGone() bool { return h.state == down || h.silence >= silentHedge }
+
 // hear takes any sign of life.
 func (h *health) hear(now time.Duration) {
 	h.heard, h.silence = now, 0

@@ -14,6 +14,14 @@ const slowerBy, leastKept = 1.25, 1.0 / 8
 // Route lists the peers that can answer for a shard, by replica index.
 type Route struct {
 	Peers []*Peer
+	// It is the one with this index, of so many in its map.
+	index, of int
+	// departure is the last that went to it. The lock of the departures guards it.
+	departure uint64
+}
+
+func (r *Route) seemsGone() bool {
+	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !peer.read().seemsGone() })
 }
 
 // candidate is a replica, with all that decides its place in the order.

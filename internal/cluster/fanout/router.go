@@ -22,7 +22,7 @@ const (
 // Router is a Spread over the processes of a map. While it has none, every shard is late.
 type Router struct {
 	Spread
-	pool   *rpc.Pool
+	dial   func(address string) wire.ShardsClient
 	routes atomic.Pointer[sharding.Table[*Route]]
 	// peers keeps what is known of each one's health from one map to the next.
 	peers map[peerKey]*Peer
@@ -32,7 +32,11 @@ type peerKey struct{ name, address string }
 
 // NewRouter returns a Router that calls through pool.
 func NewRouter(pool *rpc.Pool) *Router {
-	r := &Router{pool: pool}
+	return newRouter(func(address string) wire.ShardsClient { return wire.NewShardsClient(pool.Mux(address)) })
+}
+
+func newRouter(dial func(address string) wire.ShardsClient) *Router {
+	r := &Router{dial: dial}
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
 	r.Hedge = nodeHedge
@@ -47,7 +51,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		key := peerKey{node.Name, node.Address}
 		peer := r.peers[key]
 		if peer == nil {
-			peer = NewPeer(node.Name, node.Address, wire.NewShardsClient(r.pool.Mux(node.Address)))
+			peer = NewPeer(node.Name, node.Address, r.dial(node.Address))
 		}
 		peer.list(node.Down)
 		peers[key] = peer
@@ -55,18 +59,23 @@ func (r *Router) Adopt(m *wire.Map) {
 	Introduce(slices.Collect(maps.Values(peers)))
 	replicas := topology.Replicas(m)
 	routes := sharding.NewTable[*Route](replicas.Span())
+	var distinct []*Route
 	for shard, nodes := range replicas.All() {
 		switch {
 		case len(nodes) == 0:
 		case slices.Equal(nodes, replicas.At(shard-1)):
 			routes.Set(shard, routes.At(shard-1))
 		default:
-			route := &Route{}
+			route := &Route{index: len(distinct)}
+			distinct = append(distinct, route)
 			for _, node := range nodes {
 				route.Peers = append(route.Peers, peers[peerKey{node.Name, node.Address}])
 			}
 			routes.Set(shard, route)
 		}
+	}
+	for _, route := range distinct {
+		route.of = len(distinct)
 	}
 	r.peers = peers
 	if isFirst := r.routes.Swap(&routes) == nil; isFirst {

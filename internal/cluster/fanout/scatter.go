@@ -63,9 +63,19 @@ type plan struct {
 	brief bool
 	// work is how long a process may work on the request, if it has such a budget.
 	work time.Duration
-	// toDeadline says that a peer that falls silent is waited for until the deadline.
-	toDeadline bool
-	patience   Patience
+	// isPart says that the shards are a part of a wide request.
+	isPart   bool
+	waits    waits
+	patience Patience
+}
+
+// lastChance returns when a call that may be stuck is hedged, counted from its beginning.
+func (p plan) lastChance(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return p.work + stuckAfter
+	}
+	return p.work + min(stuckAfter, max(WayBack, (time.Until(deadline)-p.work)/2))
 }
 
 // group is the unanswered shards of one route.
@@ -110,8 +120,8 @@ type scatterer[Resp response] struct {
 	// query that is slow everywhere is left alone, as under load hedging would double it.
 	lateAfter  time.Duration
 	firstCalls int
-	// lastChance is when a call that may be stuck is hedged, counted from its beginning.
-	lastChance time.Duration
+	// stuckFrom is the plan's lastChance.
+	stuckFrom time.Duration
 	// giveUpAfter is how long a peer may ignore a ping and still be waited for.
 	giveUpAfter time.Duration
 }
@@ -126,8 +136,8 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	}
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
-	if p.brief && len(groups) >= wideRoutes {
-		wait, p.rotation = spread.departures.next(len(groups))
+	if p.isPart || p.brief && len(groups) >= wideRoutes {
+		wait, p.rotation = spread.departures.next(groups)
 	}
 	now := clock()
 	for _, g := range groups {
@@ -142,28 +152,35 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		inFlight:    make(map[*call[Resp]]struct{}, len(groups)),
 		parts:       make([]part[Resp], 0, len(groups)),
 		giveUpAfter: maxGiveUpAfter,
-		lastChance:  p.work + stuckAfter,
+		stuckFrom:   p.lastChance(ctx),
 	}
 	defer s.review.Stop()
+	// The calls have the request's deadline, by which processes know when to stop, even if the wait for them ends sooner.
+	waiting := ctx
 	if deadline, ok := ctx.Deadline(); ok {
 		left := time.Until(deadline)
 		s.giveUpAfter = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
-		s.lastChance = p.work + min(stuckAfter, max(WayBack, (left-p.work)/2))
+		if p.waits == briefly {
+			waiting, cancel = context.WithTimeout(ctx, left-ownersWayBack)
+			defer cancel()
+		}
 	}
-	s.launch(groups, wait)
+	if ctx.Err() == nil {
+		s.launch(groups, wait)
+	}
 	s.firstCalls = len(s.inFlight)
 	firstCalls.Add(float64(s.firstCalls))
 	if s.firstCalls <= fewCalls {
 		s.lateAfter = s.hedge
 	}
-	for ctx.Err() == nil && s.waiting() {
+	for waiting.Err() == nil && s.waiting() {
 		select {
 		case c := <-s.results:
 			s.finish(c)
 		case <-s.review.C:
 			s.hedgeLate()
 			s.review.Reset(s.hedge / 2)
-		case <-ctx.Done():
+		case <-waiting.Done():
 		}
 	}
 	s.abandon()
@@ -379,10 +396,9 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if c.hedged || !c.needed() {
 			continue
 		}
-		seemsGone := h.state == down || h.silence >= silentHedge
 		overdue := s.lateAfter > 0 && took >= s.lateAfter
-		stuck := took >= s.lastChance && c.peerServesNobody()
-		hedges := seemsGone || overdue && (stuck || c.spendHedge())
+		stuck := took >= s.stuckFrom && c.peerServesNobody()
+		hedges := h.seemsGone() || overdue && (stuck || c.spendHedge())
 		if !hedges {
 			continue
 		}

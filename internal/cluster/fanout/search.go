@@ -25,9 +25,8 @@ type Found struct {
 	// Scans each say how far some of those shards were searched. Twins may both have scanned a shard.
 	Scans []*wire.SearchResponse
 	Work  *wire.Work
-	// Processes counts those that answered, and Loads holds what they said of their cores.
-	Processes int
-	Loads     []*wire.Load
+	// Loads holds what each process that answered said of its cores.
+	Loads []*wire.Load
 	// Slowest is the call that took longest.
 	Slowest Wait
 }
@@ -44,36 +43,58 @@ func (f *Found) GetAnswered() []uint32 { return f.Answered }
 // GetWork returns the work of all the scans.
 func (f *Found) GetWork() *wire.Work { return f.Work }
 
+// add takes in what some other shards have answered, but for its Work, which is that of its scans.
+func (f *Found) add(other *Found) {
+	f.Answered = append(f.Answered, other.Answered...)
+	f.Scans = append(f.Scans, other.Scans...)
+	f.Loads = append(f.Loads, other.Loads...)
+	for _, scan := range other.Scans {
+		f.Work.Add(scan.Work)
+	}
+	if other.Slowest.Took >= f.Slowest.Took {
+		f.Slowest = other.Slowest
+	}
+}
+
+func mergeFound(parts []*Found) *Found {
+	merged := &Found{Work: &wire.Work{}}
+	for _, part := range parts {
+		merged.add(part)
+	}
+	return merged
+}
+
 // Search implements Shards.
 func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
-	views := newViews(req.View)
+	return s.search(ctx, s.searchPlan(req, patience), req, req.Shards, len(req.Shards))
+}
+
+func (s *Spread) searchPlan(req *wire.SearchRequest, patience Patience) plan {
 	p := s.plan(req.View, patience)
 	p.brief = p.brief && req.FurtherUs == 0
 	p.work = milliseconds(req.BudgetMs)
-	parts, verdict := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
+	return p
+}
+
+// search asks some shards, of so many in all that the request's limits are for.
+func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, shards []uint32, all int) (*Found, Verdict) {
+	views := newViews(req.View)
+	parts, verdict := scatter(ctx, s, p, shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
 		return withView(views, func(view *wire.View) (*wire.Scans, error) {
-			part := Narrow(req, shards)
+			part := narrow(req, shards, all)
 			part.View = view
 			return peer.client.Search(ctx, part)
 		})
 	})
-	found := &Found{Work: &wire.Work{}, Processes: len(parts), Answered: make([]uint32, 0, len(req.Shards))}
-	found.Loads = make([]*wire.Load, 0, len(parts))
+	found := &Found{Work: &wire.Work{}, Answered: make([]uint32, 0, len(shards)), Loads: make([]*wire.Load, 0, len(parts))}
 	for _, part := range parts {
-		found.Answered = append(found.Answered, part.fresh...)
-		found.Scans = append(found.Scans, part.resp.List...)
-		for _, scan := range part.resp.List {
-			found.Work.Add(scan.Work)
-		}
-		load := part.resp.Load
-		found.Loads = append(found.Loads, load)
-
-		inside := time.Duration(load.GetHandlerUs()) * time.Microsecond
+		inside := time.Duration(part.resp.Load.GetHandlerUs()) * time.Microsecond
 		insideSeconds.Observe(inside.Seconds())
 		outsideSeconds.Observe((part.took - inside).Seconds())
-		if part.took >= found.Slowest.Took {
-			found.Slowest = Wait{Process: part.peer.name, Took: part.took, Inside: inside}
-		}
+		found.add(&Found{
+			Answered: part.fresh, Scans: part.resp.List, Loads: []*wire.Load{part.resp.Load},
+			Slowest: Wait{Process: part.peer.name, Took: part.took, Inside: inside},
+		})
 	}
 	return found, verdict
 }
@@ -88,11 +109,16 @@ func Quota(limit uint32, part, all int) uint32 {
 
 // Narrow returns a request's part for some of its shards.
 func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
+	return narrow(req, shards, len(req.Shards))
+}
+
+// narrow is Narrow for a request whose limits are for so many shards in all.
+func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchRequest {
 	part := &wire.SearchRequest{
-		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
+		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), all),
 		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs, Brief: req.Brief,
-		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), len(req.Shards)),
+		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), all),
 		Detail: req.Detail, CountOversized: req.CountOversized,
 	}
 	if len(req.Resume) == 0 {

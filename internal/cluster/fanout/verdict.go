@@ -13,6 +13,17 @@ const (
 	leastSilence = 500 * time.Millisecond
 )
 
+// waits says how long a request waits for a peer that has fallen silent.
+type waits int
+
+const (
+	// untilSure is long enough to call its shards missing.
+	untilSure waits = iota
+	toDeadline
+	// briefly is for another gateway's request.
+	briefly
+)
+
 // Patience is a time for which a peer's silence proves nothing to one request, because this gateway's way to others has just been that slow.
 type Patience time.Duration
 
@@ -33,14 +44,18 @@ type Verdict struct {
 // givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
 // The catalog's word only shortens that wait: it may be the catalog that is cut off.
 func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
-	if s.toDeadline || !c.hedged || now-c.began < s.hedge {
+	if s.waits == toDeadline || !c.hedged || now-c.began < s.hedge {
 		return false
 	}
 	h := c.peer.read()
-	if h.state == down {
+	switch {
+	case s.waits == briefly:
+		return h.seemsGone()
+	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
+	default:
+		return s.patience.isIgnored(h, s.giveUpAfter)
 	}
-	return s.patience.isIgnored(h, s.giveUpAfter)
 }
 
 // verdict lists the unanswered shards that aren't known to be missing.

@@ -43,6 +43,8 @@ type Config struct {
 	Store   objstore.Store
 	// Adopt is given each new map, one at a time.
 	Adopt func(*wire.Map)
+	// List is given the addresses of all gateways, sorted, whenever they change.
+	List func(gateways []string)
 }
 
 // Feeder is safe for concurrent use.

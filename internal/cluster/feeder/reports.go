@@ -88,6 +88,7 @@ func (f *Feeder) noteFeeders(listed map[string]time.Time, addresses []string) {
 	known := f.feeders.Load()
 	if known == nil || !slices.Equal(*known, feeders) {
 		f.feeders.Store(&feeders)
+		f.config.List(feeders)
 		f.briefingChanged.Fire()
 	}
 }

@@ -103,7 +103,7 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)
 	catalogs := catalogclient.New(pool, []string{catalogAt.Addr().String()})
 	shards, recent := fanout.NewRouter(pool), bundle.NewRecent(1<<24)
-	own := feeder.New(feeder.Config{Address: feederAt.Addr().String(), Catalog: catalogs, Pool: pool, Store: store, Adopt: shards.Adopt})
+	own := feeder.New(feeder.Config{Address: feederAt.Addr().String(), Catalog: catalogs, Pool: pool, Store: store, Adopt: shards.Adopt, List: func([]string) {}})
 	c.serve(feederAt, own.Run, func(server grpc.ServiceRegistrar) {
 		own.Register(server)
 		wire.RegisterBundlesServer(server, recent)

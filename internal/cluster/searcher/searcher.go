@@ -139,7 +139,7 @@ func (j *job) lose(shards *roaring.Bitmap) {
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
 	req.View = d.stepView(j.begin.View)
 	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
-	d.charged += time.Duration(found.Processes)*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
+	d.charged += time.Duration(len(found.Loads))*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
 	return found, missing, err
 }

@@ -127,7 +127,13 @@ func (c *cluster) setApart(struck func(*wire.Node) bool) local.Process {
 func kill(_ context.Context, _ *cluster, v victim) error { return v.Kill() }
 
 // freeze is how a dead machine looks to others: it says nothing, and closes no connection.
-func freeze(_ context.Context, _ *cluster, v victim) error { return v.Pause() }
+func freeze(ctx context.Context, _ *cluster, v victim) error {
+	if err := v.Pause(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return v.Resume()
+}
 
 func cut(_ context.Context, c *cluster, _ victim) error {
 	c.toLast.cut.Store(true)
@@ -175,7 +181,8 @@ func (c *cluster) playFault(ctx context.Context, player *load.Player, v victim) 
 		defer others.Close()
 		player.Cluster = others
 	}
-	lasting, end := context.WithCancel(ctx)
+	// The fault outlasts the searches. Pushes that wait for a lost shard would then wait for another minute.
+	lasting, end := context.WithTimeout(ctx, 2*c.Traffic.Duration+onset+2*time.Second)
 	var striking sync.WaitGroup
 	var failure error
 	striking.Go(func() {

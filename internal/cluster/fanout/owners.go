@@ -1,0 +1,210 @@
+package fanout
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// leastRange is the fewest routes that are worth a call to another gateway.
+const leastRange = wideRoutes / 2
+
+var bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "spur_fanout_bypassed_gateways", Help: "Other gateways that have failed or been slow, so that this one asks their ranges of shards itself.",
+})
+
+// Owners implements Shards for one of several gateways, which share the calls of their wide searches.
+//
+// If each gateway asked every process itself, its packets would grow with both its searches and the cluster's
+// width, and more gateways would only leave fewer searches to share a packet. So the routes are cut, in their order,
+// into one range for each gateway, which is that range's owner. A wide search or count is cut into a part for each range.
+// An owner gets the parts of all gateways' searches, and its departures carry many of them to few processes.
+//
+// An owner is only a shortcut. Whatever it doesn't deliver, the gateway that has the search asks for directly, and
+// no verdict ever travels: a shard is missing only on that gateway's own evidence. Each process gets the very
+// request that it would get directly, and each scan comes back as it was. So an owner can cost time, but can't change an answer.
+// For the same reason nobody has to agree on the ranges. Any gateway serves any shards, and an old list or map costs only packets.
+//
+// Narrow requests, exports, fetches and lookups go directly, as do all requests of a lone gateway. See relay
+// for the course of one part, standing for when an owner is bypassed, and RangeServer for the owner's side.
+type Owners struct {
+	*Spread
+	self string
+	dial func(address string) wire.RangesClient
+	// races bounds the parts that are run here as well because their owners are late. Each request earns for it.
+	races hedge.Budget
+
+	// mu also guards each owner's standing.
+	mu sync.Mutex
+	// gateways is in order of address, with nil for this one. It is replaced, never changed.
+	gateways []*owner
+}
+
+// owner is another gateway.
+type owner struct {
+	monitor
+	address  string
+	client   wire.RangesClient
+	standing standing
+}
+
+// NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
+func NewOwners(spread *Spread, self string, dial func(address string) wire.RangesClient) *Owners {
+	return &Owners{Spread: spread, self: self, dial: dial}
+}
+
+// List takes the addresses of all gateways, sorted.
+func (o *Owners) List(addresses []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	gateways := make([]*owner, len(addresses))
+	for i, address := range addresses {
+		if address != o.self {
+			gateways[i] = o.ownerAt(address)
+		}
+	}
+	o.gateways = gateways
+	o.publish()
+}
+
+func (o *Owners) ownerAt(address string) *owner {
+	for _, known := range o.gateways {
+		if known != nil && known.address == address {
+			return known
+		}
+	}
+	added := &owner{address: address, client: o.dial(address)}
+	added.askNothing = func(ctx context.Context) error {
+		_, err := added.client.Ping(ctx, &wire.Empty{})
+		return err
+	}
+	return added
+}
+
+// judge changes an owner's standing.
+func (o *Owners) judge(judged *owner, event func(*standing)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := judged.standing.use
+	event(&judged.standing)
+	if after := judged.standing.use; after != before {
+		slog.Info("another gateway "+useNews[after], "gateway", judged.address)
+		o.publish()
+	}
+}
+
+// judgeBeaten notes that this gateway has done a part sooner than its owner.
+func (o *Owners) judgeBeaten(beaten *owner) {
+	o.judge(beaten, func(s *standing) { s.lose(o.maySpareAnother()) })
+}
+
+// maySpareAnother lets a quarter of the gateways, rounded up, be bypassed as slow. Like the two below, it needs the lock.
+func (o *Owners) maySpareAnother() bool { return 4*o.countWith(bypassedAsSlow) < len(o.gateways) }
+
+func (o *Owners) countWith(u use) (owners int) {
+	for _, other := range o.gateways {
+		if other != nil && other.standing.use == u {
+			owners++
+		}
+	}
+	return owners
+}
+
+func (o *Owners) publish() {
+	bypassedOwners.Set(float64(o.countWith(bypassedAsSlow) + o.countWith(bypassedAsFailed)))
+}
+
+// portion is the shards of a request that go to one owner, or with none are asked from here.
+type portion struct {
+	owner  *owner
+	shards []uint32
+}
+
+// cut divides a request's shards by range. It returns nil if the request is to go directly.
+func (o *Owners) cut(view *wire.View, shards []uint32) []portion {
+	o.mu.Lock()
+	gateways := o.gateways
+	o.mu.Unlock()
+	if len(gateways) < 2 || len(shards) < wideRoutes || view.Background || !o.hasMap() {
+		return nil
+	}
+	var portions []portion
+	var last *Route
+	routes, current := 0, 0
+	for i, shard := range shards {
+		if route := o.Route(shard); route != last || i == 0 {
+			last = route
+			routes++
+			to := ownerOf(route, gateways)
+			current = slices.IndexFunc(portions, func(p portion) bool { return p.owner == to })
+			if current < 0 {
+				current = len(portions)
+				portions = append(portions, portion{owner: to})
+			}
+		}
+		portions[current].shards = append(portions[current].shards, shard)
+	}
+	if routes < wideRoutes {
+		return nil
+	}
+	return portions
+}
+
+// ownerOf returns nil for a route of this gateway's range. So it does for one that seems lost, which would only come back from its owner.
+func ownerOf(route *Route, gateways []*owner) *owner {
+	if route == nil || route.seemsGone() {
+		return nil
+	}
+	ranges := min(len(gateways), route.of/leastRange)
+	return gateways[route.index*ranges/route.of]
+}
+
+// Search implements Shards.
+func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
+	portions := o.cut(req.View, req.Shards)
+	if portions == nil {
+		return o.Spread.Search(ctx, req, patience)
+	}
+	views := newViews(req.View)
+	r := &relay[*Found]{Owners: o, plan: o.searchPlan(req, patience)}
+	r.direct = func(ctx context.Context, p plan, shards []uint32) (*Found, Verdict) {
+		return o.search(ctx, p, req, shards, len(req.Shards))
+	}
+	r.askOwner = func(ctx context.Context, client wire.RangesClient, shards []uint32) (*Found, error) {
+		scans, err := withView(views, func(view *wire.View) (*wire.PartScans, error) {
+			part := narrow(req, shards, len(shards))
+			part.View = view
+			return client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
+		})
+		return foundIn(scans), err
+	}
+	answers, verdict := r.run(ctx, portions)
+	return mergeFound(answers), verdict
+}
+
+// Count implements Shards.
+func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Patience) (*wire.CountResponse, Verdict) {
+	portions := o.cut(req.View, req.Shards)
+	if portions == nil {
+		return o.Spread.Count(ctx, req, patience)
+	}
+	views := newViews(req.View)
+	r := &relay[*wire.CountResponse]{Owners: o, plan: o.countPlan(req, patience)}
+	r.direct = func(ctx context.Context, p plan, shards []uint32) (*wire.CountResponse, Verdict) {
+		return o.count(ctx, p, req, shards)
+	}
+	r.askOwner = func(ctx context.Context, client wire.RangesClient, shards []uint32) (*wire.CountResponse, error) {
+		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
+			return client.Count(ctx, narrowCount(req, view, shards))
+		})
+	}
+	answers, verdict := r.run(ctx, portions)
+	return MergeCounts(answers), verdict
+}

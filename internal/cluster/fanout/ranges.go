@@ -1,0 +1,109 @@
+package fanout
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// ownersWayBack is how long before a part's deadline its owner answers with what it has. Shard processes have stopped by then.
+	ownersWayBack = WayBack / 2
+	// mostHeldShards bounds the shards of all parts that an owner has in flight. With four shards for each process, their calls
+	// and usual answers take about 100 MB. An owner has a tenth as many at five times the peak.
+	mostHeldShards = 64 << 10
+)
+
+var errOwnerIsFull = status.Error(codes.ResourceExhausted, "this gateway has too many parts of other gateways' searches")
+
+// RangeServer does the parts that other gateways send. It asks only shard processes, so a part makes one hop. It waits
+// only briefly for a process that seems gone: the part's sender must see that for itself, and needs the time.
+type RangeServer struct {
+	wire.UnimplementedRangesServer
+	spread *Spread
+	sets   setCache
+	held   *semaphore.Weighted
+}
+
+// NewRangeServer returns a wire.RangesServer.
+func NewRangeServer(spread *Spread) *RangeServer {
+	return &RangeServer{spread: spread, sets: newSetCache(), held: semaphore.NewWeighted(mostHeldShards)}
+}
+
+// begin makes room for a part, and gives its view the sets that came as hashes. Unless it fails, the caller must call end.
+func (s *RangeServer) begin(view *wire.View, shards []uint32) (end func(), err error) {
+	if err := s.sets.complete(view); err != nil {
+		return nil, err
+	}
+	hasRoom := s.held.TryAcquire(int64(len(shards)))
+	if !hasRoom {
+		return nil, errOwnerIsFull
+	}
+	return func() { s.held.Release(int64(len(shards))) }, nil
+}
+
+func (p plan) forAnother() plan {
+	p.isPart, p.waits = true, briefly
+	return p
+}
+
+// Search implements wire.RangesServer.
+func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.PartScans, error) {
+	req, all := part.Request, int(part.AllShards)
+	end, err := s.begin(req.View, req.Shards)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	found, _ := s.spread.search(ctx, s.spread.searchPlan(req, 0).forAnother(), req, req.Shards, all)
+	keepFirstFiles(found.Scans, int(Quota(req.Limit, len(req.Shards), all)))
+	return &wire.PartScans{
+		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
+		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
+	}, nil
+}
+
+// foundIn undoes the last step of Search. A nil part has nothing.
+func foundIn(part *wire.PartScans) *Found {
+	slowest := Wait{
+		Process: part.GetSlowestProcess(),
+		Took:    time.Duration(part.GetSlowestUs()) * time.Microsecond,
+		Inside:  time.Duration(part.GetSlowestInsideUs()) * time.Microsecond,
+	}
+	return &Found{Answered: part.GetAnswered(), Scans: part.GetScans(), Loads: part.GetLoads(), Slowest: slowest}
+}
+
+// keepFirstFiles drops the files of all but the first hits of some scans. The searcher fetches any that it shows after all.
+func keepFirstFiles(scans []*wire.SearchResponse, kept int) {
+	var hits []*wire.Hit
+	for _, scan := range scans {
+		hits = append(hits, scan.Hits...)
+	}
+	slices.SortFunc(hits, func(a, b *wire.Hit) int { return bytes.Compare(a.Key, b.Key) })
+	for _, hit := range hits[min(kept, len(hits)):] {
+		hit.File = nil
+	}
+}
+
+// Count implements wire.RangesServer.
+func (s *RangeServer) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountResponse, error) {
+	end, err := s.begin(req.View, req.Shards)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	counted, _ := s.spread.count(ctx, s.spread.countPlan(req, 0).forAnother(), req, req.Shards)
+	return counted, nil
+}
+
+// Ping implements wire.RangesServer.
+func (s *RangeServer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) {
+	return &wire.Empty{}, nil
+}
