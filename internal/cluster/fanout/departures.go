@@ -43,3 +43,10 @@ func (d *departures) next(groups []*group) (wait time.Duration, rotation uint64)
 	}
 	return d.last - now, d.count
 }
+
+// pending returns how long it is until a departure that requests are waiting for, or zero if there is none.
+func (d *departures) pending() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(0, d.last-clock())
+}

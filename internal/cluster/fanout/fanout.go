@@ -84,7 +84,7 @@ func (s *Spread) plan(view *wire.View, patience Patience) plan {
 	if view.Background {
 		return plan{rotation: rotation, hedge: slowHedge, patience: patience}
 	}
-	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind, patience: patience}
+	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind, mayDepart: true, patience: patience}
 }
 
 // Fetch implements Shards. A file may come twice.

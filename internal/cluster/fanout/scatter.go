@@ -63,10 +63,10 @@ type plan struct {
 	brief bool
 	// work is how long a process may work on the request, if it has such a budget.
 	work time.Duration
-	// isPart says that the shards are a part of a wide request.
-	isPart   bool
-	waits    waits
-	patience Patience
+	// mayDepart says that the request goes with a departure if it is wide, and isPart that its shards are a part of a wide one.
+	mayDepart, isPart bool
+	waits             waits
+	patience          Patience
 }
 
 // lastChance returns when a call that may be stuck is hedged, counted from its beginning.
@@ -110,6 +110,8 @@ type scatterer[Resp response] struct {
 	ctx     context.Context
 	ask     func(context.Context, *Peer, []uint32) (Resp, error)
 	results chan *call[Resp]
+	// departures is nil unless the request is wide.
+	departures *departures
 	// review fires when it is time to look for late calls.
 	review *time.Timer
 
@@ -136,8 +138,10 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	}
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
-	if p.isPart || p.brief && len(groups) >= wideRoutes {
-		wait, p.rotation = spread.departures.next(groups)
+	var batches *departures
+	if p.isPart || p.mayDepart && len(groups) >= wideRoutes {
+		batches = &spread.departures
+		wait, p.rotation = batches.next(groups)
 	}
 	now := clock()
 	for _, g := range groups {
@@ -146,6 +150,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	s := &scatterer[Resp]{
 		plan:        p,
 		ctx:         ctx,
+		departures:  batches,
 		ask:         ask,
 		results:     make(chan *call[Resp], len(groups)),
 		review:      time.NewTimer(wait + p.hedge),
@@ -385,6 +390,11 @@ func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
 // hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
 func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
+	var wait, usualQuiet time.Duration
+	if s.departures != nil {
+		// The next departure goes to the twins anyway. And a process says nothing between the departures that go to it.
+		wait, usualQuiet = s.departures.pending(), 2*longestGap
+	}
 	now := clock()
 	for c := range s.inFlight {
 		took := now - c.began
@@ -399,17 +409,19 @@ func (s *scatterer[Resp]) hedgeLate() {
 		overdue := s.lateAfter > 0 && took >= s.lateAfter
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
 		hedges := h.seemsGone() || overdue && (stuck || c.spendHedge())
-		if !hedges {
-			continue
+		if hedges {
+			c.hedged = true
+			late = append(late, c.groups...)
 		}
-		c.hedged = true
-		late = append(late, c.groups...)
-		if quiet >= took {
+		if (hedges || overdue) && quiet >= max(took, usualQuiet) {
 			c.peer.ping() // Other requests then avoid it until its stall is over.
 		}
 	}
+	if len(late) == 0 {
+		return
+	}
 	before := len(s.inFlight)
-	s.launch(late, 0)
+	s.launch(late, wait)
 	hedgedCalls.Add(float64(len(s.inFlight) - before))
 }
 

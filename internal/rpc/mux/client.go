@@ -24,6 +24,8 @@ const (
 	dialTimeout              = 3 * time.Second
 	// quickRefusal tells a host on which nothing listens from one that doesn't answer.
 	quickRefusal = 100 * time.Millisecond
+	// cancelWait is how long the cancellation of a held call waits for the packet of a later one.
+	cancelWait = 50 * time.Millisecond
 	// idleLimit lets go of a peer that is no longer called.
 	idleLimit = 5 * time.Minute
 )
@@ -97,7 +99,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		}
 		return response.(message).UnmarshalVT(r.body)
 	case <-ctx.Done():
-		c.abandon(id)
+		c.abandon(ctx, id)
 		return grpcstatus.FromContextError(ctx.Err()).Err()
 	}
 }
@@ -118,7 +120,7 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 		*id = c.lastID
 		c.waiting[*id] = replied
 		if departure, ok := ctx.Value(departureKey{}).(time.Time); ok {
-			c.link.hold(outgoing{kind: kindHeldRequest, id: *id, buffer: request}, time.Until(departure))
+			c.link.hold(outgoing{kind: kindHeldRequest, id: *id, buffer: request}, departure)
 		} else {
 			c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
 		}
@@ -139,7 +141,7 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 	return false
 }
 
-func (c *Client) abandon(id uint32) {
+func (c *Client) abandon(ctx context.Context, id uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.waiting[id] == nil {
@@ -147,8 +149,13 @@ func (c *Client) abandon(id uint32) {
 	}
 	delete(c.waiting, id)
 	queued, begun := c.link.withdraw(id)
-	if begun || !queued { // The peer has some or all of it.
-		c.link.post(outgoing{kind: kindCancel, id: id})
+	cancel := outgoing{kind: kindCancel, id: id}
+	switch {
+	case queued && !begun: // The peer has none of it.
+	case ctx.Value(departureKey{}) != nil:
+		c.link.hold(cancel, time.Now().Add(cancelWait))
+	default:
+		c.link.post(cancel)
 	}
 }
 

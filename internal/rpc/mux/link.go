@@ -78,8 +78,9 @@ type link struct {
 	queue []outgoing
 	// flushing says that some goroutine has the duty to empty the queue.
 	flushing bool
-	// holding says that a timer will call release.
-	holding bool
+	// releaser calls release at releaseAt, unless that is zero.
+	releaser  *time.Timer
+	releaseAt time.Time
 }
 
 func newLink(conn io.ReadWriteCloser) *link {
@@ -102,14 +103,19 @@ func (l *link) post(m outgoing) {
 	}
 }
 
-// hold queues a message to go after some time, or with the first that doesn't wait.
-func (l *link) hold(m outgoing, wait time.Duration) {
+// hold queues a message to go at some time, or with the first that goes sooner.
+func (l *link) hold(m outgoing, until time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, m)
-	if !l.holding {
-		l.holding = true
-		time.AfterFunc(wait, l.release)
+	if !l.releaseAt.IsZero() && !l.releaseAt.After(until) {
+		return
+	}
+	l.releaseAt = until
+	if l.releaser == nil {
+		l.releaser = time.AfterFunc(time.Until(until), l.release)
+	} else {
+		l.releaser.Reset(time.Until(until))
 	}
 }
 
@@ -117,7 +123,7 @@ func (l *link) hold(m outgoing, wait time.Duration) {
 func (l *link) release() {
 	l.mu.Lock()
 	flush := !l.flushing && len(l.queue) > 0
-	l.holding = false
+	l.releaseAt = time.Time{}
 	l.flushing = l.flushing || flush
 	l.mu.Unlock()
 	if flush {
@@ -184,6 +190,10 @@ func (l *link) fill(batch *buffer) bool {
 	}
 	batch.bytes = b
 	l.queue = slices.Delete(l.queue, 0, taken)
+	if len(l.queue) == 0 && !l.releaseAt.IsZero() {
+		l.releaser.Stop()
+		l.releaseAt = time.Time{}
+	}
 	l.flushing = taken > 0
 	return l.flushing
 }

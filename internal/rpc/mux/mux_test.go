@@ -351,3 +351,25 @@ func TestACallThatInsistsOutlastsALostLink(t *testing.T) {
 		require.Equal(t, dials+1, p.dials.Load(), "a dial that has just failed isn't repeated")
 	})
 }
+
+func TestAHeldCallsCancellationWaitsForTheNextPacket(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		cancelled := make(chan time.Time, 2)
+		p.work = func(ctx context.Context) error {
+			<-ctx.Done()
+			cancelled <- time.Now()
+			return nil
+		}
+		callAndLeave := func(wait time.Duration) (departure time.Time) {
+			departure = time.Now().Add(wait)
+			ctx, leave := context.WithCancel(LeavingAt(t.Context(), departure))
+			time.AfterFunc(wait+time.Millisecond, leave)
+			require.Equal(t, codes.Canceled, status.Code(p.ping(ctx)))
+			return departure
+		}
+		callAndLeave(time.Millisecond)
+		next := callAndLeave(cancelWait / 2)
+		require.Equal(t, next, <-cancelled)
+		require.Equal(t, time.Now().Add(cancelWait), <-cancelled, "with no next packet, it goes alone")
+	})
+}

@@ -19,8 +19,10 @@ import (
 const (
 	// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
 	maxCalls = 4096
-	// groupWait is how long an answer waits for the others of its group, to share their packet. A usual search takes a fifth of it.
-	groupWait = 2 * time.Millisecond
+	// groupWait is how long an answer waits for the others of its group, to share their packet. A usual search takes a tenth of it.
+	groupWait = 5 * time.Millisecond
+	// Requests that arrive within groupSpan of a group's first have come in its packet.
+	groupSpan = 2 * time.Millisecond
 )
 
 var served = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_calls_served_total", Help: "Calls from other Spur processes, apart from streams."})
@@ -120,7 +122,7 @@ func (c *caller) join(k kind) *group {
 	if k != kindHeldRequest {
 		return &group{running: 1}
 	}
-	if c.group == nil || time.Since(c.group.arrived) > groupWait {
+	if c.group == nil || time.Since(c.group.arrived) > groupSpan {
 		c.group = &group{arrived: time.Now()}
 	}
 	c.group.running++
@@ -160,7 +162,7 @@ func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
 	case together.running > 0:
-		c.link.hold(answer, groupWait)
+		c.link.hold(answer, time.Now().Add(groupWait))
 	default:
 		flush = c.link.enqueue(answer)
 	}
