@@ -159,6 +159,12 @@ func (c *Client) abandon(ctx context.Context, id uint32) {
 	}
 }
 
+func (c *Client) isEngaged(spokeLast bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return spokeLast || len(c.waiting) > 0
+}
+
 func (c *Client) receive(k kind, id uint32, body []byte) {
 	r := reply{body: body}
 	if k != kindAnswer {
@@ -236,7 +242,7 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 		c.set(nil, err)
 		return 0
 	}
-	l, began := newLink(conn), time.Now()
+	l, began := newLink(conn, c.isEngaged), time.Now()
 	defer context.AfterFunc(ctx, func() { l.close(ctx.Err()) })()
 	c.set(l, nil)
 	cause := l.run(c.receive)

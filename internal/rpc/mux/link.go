@@ -9,12 +9,10 @@ package mux
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -44,16 +42,6 @@ const (
 	kindHeldRequest
 )
 
-// Each end sends something at least every other beat, and closes the link after silentBeats in
-// which it has received nothing. It counts its own beats and not elapsed time, so a process that
-// was paused doesn't conclude that its peer is dead.
-const (
-	beat        = time.Second
-	silentBeats = 5
-)
-
-var errSilent = errors.New("the peer has gone silent")
-
 // outgoing is a message that is queued.
 type outgoing struct {
 	kind kind
@@ -65,9 +53,9 @@ type outgoing struct {
 
 // link is one end of a connection.
 type link struct {
-	conn         io.ReadWriteCloser
-	workers      *workers
-	heard, spoke atomic.Bool
+	conn    io.ReadWriteCloser
+	workers *workers
+	pulse
 	// closed is closed after cause is set.
 	closed    chan struct{}
 	cause     error
@@ -83,9 +71,9 @@ type link struct {
 	releaseAt time.Time
 }
 
-func newLink(conn io.ReadWriteCloser) *link {
+func newLink(conn io.ReadWriteCloser, engaged func(spokeLast bool) bool) *link {
 	closed := make(chan struct{})
-	return &link{conn: conn, closed: closed, workers: &workers{jobs: make(chan func()), done: closed}}
+	return &link{conn: conn, pulse: pulse{engaged: engaged}, closed: closed, workers: &workers{jobs: make(chan func()), done: closed}}
 }
 
 func (l *link) close(cause error) {
@@ -159,7 +147,7 @@ func (l *link) flush() {
 	batch := newBuffer(0)
 	defer batch.free()
 	for l.fill(batch) {
-		l.spoke.Store(true)
+		l.noteSpoke()
 		if _, err := l.conn.Write(batch.bytes); err != nil {
 			l.close(err)
 			return
@@ -200,7 +188,6 @@ func (l *link) fill(batch *buffer) bool {
 
 // run passes each message to receive, which may keep its body and must not wait. It returns why the link closed.
 func (l *link) run(receive func(k kind, id uint32, body []byte)) error {
-	go l.watch()
 	l.close(l.read(receive))
 	return l.cause
 }
@@ -212,7 +199,7 @@ func (l *link) read(receive func(kind, uint32, []byte)) error {
 		if _, err := io.ReadFull(l.conn, header); err != nil {
 			return err
 		}
-		l.heard.Store(true)
+		l.noteHeard()
 		k := kind(header[0])
 		id := binary.BigEndian.Uint32(header[1:])
 		rest := int(binary.BigEndian.Uint32(header[5:]))
@@ -240,26 +227,4 @@ func (l *link) read(receive func(kind, uint32, []byte)) error {
 			receive(k, id, body)
 		}
 	}
-}
-
-// watch finds a cut link or a paused peer, neither of which closes the connection.
-func (l *link) watch() {
-	ticker := time.NewTicker(beat)
-	defer ticker.Stop()
-	silent := 0
-	for silent < silentBeats {
-		select {
-		case <-l.closed:
-			return
-		case <-ticker.C:
-		}
-		silent++
-		if l.heard.Swap(false) {
-			silent = 0
-		}
-		if !l.spoke.Swap(false) {
-			l.post(outgoing{kind: kindAlive})
-		}
-	}
-	l.close(errSilent)
 }

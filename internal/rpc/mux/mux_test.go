@@ -37,6 +37,8 @@ type peer struct {
 	*Client
 	down  atomic.Bool
 	dials atomic.Int32
+	// transfers counts its reads and writes that have ended.
+	transfers atomic.Int32
 	// A peer does nothing to its pipe while paused holds an open channel.
 	paused atomic.Pointer[chan struct{}]
 	// perByte is the time that its writes take.
@@ -63,12 +65,14 @@ func (p *peer) pause() (resume func()) {
 
 func (s serverEnd) Read(b []byte) (int, error) {
 	defer s.hold()
+	defer s.transfers.Add(1)
 	return s.Conn.Read(b)
 }
 
 func (s serverEnd) Write(b []byte) (int, error) {
 	s.hold()
 	time.Sleep(time.Duration(len(b)) * s.perByte)
+	s.transfers.Add(1)
 	return s.Conn.Write(b)
 }
 
@@ -371,5 +375,36 @@ func TestAHeldCallsCancellationWaitsForTheNextPacket(t *testing.T) {
 		next := callAndLeave(cancelWait / 2)
 		require.Equal(t, next, <-cancelled)
 		require.Equal(t, time.Now().Add(cancelWait), <-cancelled, "with no next packet, it goes alone")
+	})
+}
+
+func TestAnIdleLinkCarriesNothingAndStaysOpen(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		requireQuiet := func() {
+			time.Sleep(silentBeats * beat)
+			before := p.transfers.Load()
+			time.Sleep(time.Minute)
+			require.Equal(t, before, p.transfers.Load())
+		}
+		require.NoError(t, p.ping(t.Context()))
+		requireQuiet()
+
+		p.work = func(ctx context.Context) error { <-ctx.Done(); return nil }
+		ctx, leave := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, leave)
+		require.Error(t, p.ping(ctx))
+		requireQuiet()
+		require.EqualValues(t, 1, p.dials.Load())
+	})
+}
+
+func TestALinkThatDiedWhileIdleIsFoundByOneBriefCall(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		require.NoError(t, p.ping(t.Context()))
+		defer p.pause()()
+		time.Sleep(time.Minute)
+		require.Equal(t, codes.DeadlineExceeded, status.Code(p.ping(within1s(t))))
+		time.Sleep(silentBeats * beat)
+		require.EqualValues(t, 2, p.dials.Load())
 	})
 }

@@ -54,7 +54,8 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 
 // Serve answers the calls on a connection until it fails or ctx ends. It then closes it, and cancels them.
 func (s *Server) Serve(ctx context.Context, conn io.ReadWriteCloser) {
-	c := &caller{Server: s, link: newLink(conn), running: map[uint32]context.CancelFunc{}}
+	c := &caller{Server: s, running: map[uint32]context.CancelFunc{}}
+	c.link = newLink(conn, c.isEngaged)
 	defer context.AfterFunc(ctx, func() { c.link.close(ctx.Err()) })()
 	_ = c.link.run(c.receive) // The client reports it.
 	c.mu.Lock()
@@ -80,6 +81,12 @@ type caller struct {
 type group struct {
 	arrived time.Time
 	running int
+}
+
+func (c *caller) isEngaged(spokeLast bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !spokeLast || len(c.running) > 0
 }
 
 func (c *caller) receive(k kind, id uint32, body []byte) {
