@@ -123,6 +123,12 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		return err
 	}
 	defer listener.Close()
+	var probe sched.Probe
+	stopProbe, err := probe.Start()
+	if err != nil {
+		return err
+	}
+	defer stopProbe()
 
 	// What carries searches to shards must outlive the requests that are draining.
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
@@ -132,8 +138,10 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	go store.Report(backend)
 	cfg.Store, cfg.Trees = store, tree.NewStore(store, treeCacheBytes)
 	shards := fanout.NewRouter(p.Pool)
-	owners := fanout.NewOwners(&shards.Spread, p.Addr, func(peer string) wire.RangesClient { return wire.NewRangesClient(p.Pool.Mux(peer)) })
-	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(&shards.Spread))
+	rangesOf := func(peer string) wire.RangesClient { return wire.NewRangesClient(p.Pool.Mux(peer)) }
+	owners := fanout.NewOwners(&shards.Spread, p.Addr, &probe, rangesOf)
+	cfg.Queue.Watch(owners.Delay)
+	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(&shards.Spread, &probe))
 	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: owners.List})
 	feed.Register(p.Server)
 	recent := bundle.NewRecent(recentBundleBytes)

@@ -89,8 +89,10 @@ type PartScans struct {
 	SlowestProcess  string `protobuf:"bytes,4,opt,name=slowest_process,json=slowestProcess,proto3" json:"slowest_process,omitempty"`
 	SlowestUs       uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
 	SlowestInsideUs uint64 `protobuf:"varint,6,opt,name=slowest_inside_us,json=slowestInsideUs,proto3" json:"slowest_inside_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long work has lately waited for the cores of the gateway that answers.
+	GatewayWaitUs uint64 `protobuf:"varint,7,opt,name=gateway_wait_us,json=gatewayWaitUs,proto3" json:"gateway_wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartScans) Reset() {
@@ -165,6 +167,13 @@ func (x *PartScans) GetSlowestInsideUs() uint64 {
 	return 0
 }
 
+func (x *PartScans) GetGatewayWaitUs() uint64 {
+	if x != nil {
+		return x.GatewayWaitUs
+	}
+	return 0
+}
+
 var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
@@ -174,7 +183,7 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\xe9\x01\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\x91\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12 \n" +
@@ -183,7 +192,8 @@ const file_ranges_proto_rawDesc = "" +
 	"\x0fslowest_process\x18\x04 \x01(\tR\x0eslowestProcess\x12\x1d\n" +
 	"\n" +
 	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\x12*\n" +
-	"\x11slowest_inside_us\x18\x06 \x01(\x04R\x0fslowestInsideUs2\x89\x01\n" +
+	"\x11slowest_inside_us\x18\x06 \x01(\x04R\x0fslowestInsideUs\x12&\n" +
+	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs2\x89\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x12 \n" +

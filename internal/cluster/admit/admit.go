@@ -38,6 +38,8 @@ type Need struct {
 	Background bool
 	// Local says that the work is done in the gateway and the catalog. They have no priorities, so little of it may be in flight.
 	Local bool
+	// Begins says that the step is the first of a search, a count or an export, and so needs a turn at the intake.
+	Begins bool
 	// Memory is in bytes. It is held until Leave.
 	Memory int64
 }
@@ -53,6 +55,7 @@ type Queue struct {
 	policy policy
 	// wide bounds heavy callers' steps in flight, and while light callers search, window bounds their brief ones.
 	wide, window limit
+	intake       intake
 	held         holdings
 	// holders are the tickets that have memory and a client.
 	holders map[*Ticket]struct{}
@@ -104,13 +107,15 @@ type State struct {
 	Waiting int
 	Memory  int64
 	Charged time.Duration
+	// Intake is how many searches may begin each second. It is infinite unless the gateways are overloaded.
+	Intake float64
 }
 
 // State returns the requests that wait, the memory that is held, and all the work charged so far.
 func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged}
+	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged, Intake: q.intake.limit()}
 }
 
 // judge gives a caller's need its kind.
@@ -192,6 +197,8 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	switch {
 	case q.lacksMemory(a, s, 0):
+		return false
+	case s.Begins && !q.intake.hasTurn(now):
 		return false
 	case s.Local && !q.hasLocalPlace(a, s):
 		return false

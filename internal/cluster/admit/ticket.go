@@ -99,6 +99,9 @@ func (t *Ticket) MayWait() bool {
 func (t *Ticket) take(s step, now time.Time) {
 	t.begun = true
 	t.holdMemory(s.Memory)
+	if s.Begins {
+		t.q.intake.take(now)
+	}
 	if s.Work > 0 {
 		// A long step books no more than the caller's share of the backlog, which leaves room for others.
 		s.Work = min(s.Work, time.Duration(cost.Share(t.q.policy.cores)*float64(backlog)))

@@ -46,7 +46,7 @@ func (q *Queue) dispatch() {
 		}
 		q.dequeue(next)
 		next.ticket.take(next.step, now)
-		close(next.admitted)
+		next.decided <- nil
 	}
 }
 
@@ -94,6 +94,7 @@ func (q *Queue) dispatchLater() {
 		}
 		q.timer = nil
 		q.dropStalls(now)
+		q.shed(now)
 		q.dispatch()
 	})
 }
@@ -104,7 +105,8 @@ type waiter struct {
 	step   step
 	// It has waited since then, and gives up at the deadline, unless that is zero.
 	since, deadline time.Time
-	admitted        chan struct{}
+	// decided gets nil once it is admitted, or a refusal.
+	decided chan error
 }
 
 // isUrgent reports whether it has used half of its patience.
@@ -148,6 +150,9 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
+	if need.Begins && q.intake.delay != nil {
+		q.intake.observe(q.intake.delay(), now)
+	}
 	if need.Work > 0 {
 		q.countOpen(t.account, 1, now)
 	}
@@ -165,7 +170,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 		defer q.mu.Unlock()
 		return q.refuse(t.account, s)
 	}
-	w := &waiter{ticket: t, step: s, since: now, admitted: make(chan struct{})}
+	w := &waiter{ticket: t, step: s, since: now, decided: make(chan error, 1)}
 	w.deadline, _ = ctx.Deadline()
 	q.enqueue(w)
 	if fits {
@@ -176,14 +181,14 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	q.mu.Unlock()
 
 	select {
-	case <-w.admitted:
-		return nil
+	case err := <-w.decided:
+		return err
 	case <-ctx.Done():
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.dequeue(w) {
-		return nil
+		return <-w.decided
 	}
 	return q.refuse(t.account, s)
 }

@@ -71,6 +71,8 @@ const digestWork = time.Minute
 
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
+func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }
+
 // shareOf returns how many of an answer's bytes go to part out of all its shards or files. A few usual files always fit.
 func shareOf(bytes uint32, part, all int) uint32 {
 	const spare = 16 << 10

@@ -5,11 +5,14 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -36,8 +39,9 @@ var bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
 // for the course of one part, standing for when an owner is bypassed, and RangeServer for the owner's side.
 type Owners struct {
 	*Spread
-	self string
-	dial func(address string) wire.RangesClient
+	self  string
+	probe *sched.Probe
+	dial  func(address string) wire.RangesClient
 	// races bounds the parts that are run here as well because their owners are late. Each request earns for it.
 	races hedge.Budget
 
@@ -53,11 +57,13 @@ type owner struct {
 	address  string
 	client   wire.RangesClient
 	standing standing
+	// waited is how long work waited for its cores, as it said at the reading of clock in waitedAt.
+	waited, waitedAt atomic.Int64
 }
 
 // NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
-func NewOwners(spread *Spread, self string, dial func(address string) wire.RangesClient) *Owners {
-	return &Owners{Spread: spread, self: self, dial: dial}
+func NewOwners(spread *Spread, self string, probe *sched.Probe, dial func(address string) wire.RangesClient) *Owners {
+	return &Owners{Spread: spread, self: self, probe: probe, dial: dial}
 }
 
 // List takes the addresses of all gateways, sorted.
@@ -86,6 +92,23 @@ func (o *Owners) ownerAt(address string) *owner {
 		return err
 	}
 	return added
+}
+
+// Delay returns how long a search's work waits for a core of this gateway, or of the median one if that is longer. A few slow owners are no overload.
+func (o *Owners) Delay() time.Duration {
+	const waitLasts = 200 * time.Millisecond
+	o.mu.Lock()
+	gateways := o.gateways
+	o.mu.Unlock()
+	own, now := o.probe.Wait(), clock()
+	waits := []time.Duration{own}
+	for _, other := range gateways {
+		if other != nil && now-time.Duration(other.waitedAt.Load()) < waitLasts {
+			waits = append(waits, time.Duration(other.waited.Load()))
+		}
+	}
+	slices.Sort(waits)
+	return max(own, waits[(len(waits)-1)/2])
 }
 
 // judge changes an owner's standing.
@@ -177,12 +200,16 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 	r.direct = func(ctx context.Context, p plan, shards []uint32) (*Found, Verdict) {
 		return o.search(ctx, p, req, shards, len(req.Shards))
 	}
-	r.askOwner = func(ctx context.Context, client wire.RangesClient, shards []uint32) (*Found, error) {
+	r.askOwner = func(ctx context.Context, to *owner, shards []uint32) (*Found, error) {
 		scans, err := withView(views, func(view *wire.View) (*wire.PartScans, error) {
 			part := narrow(req, shards, len(shards))
 			part.View = view
-			return client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
+			return to.client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
 		})
+		if err == nil {
+			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
+			to.waitedAt.Store(int64(clock()))
+		}
 		return foundIn(scans), err
 	}
 	answers, verdict := r.run(ctx, portions)
@@ -200,9 +227,9 @@ func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Pat
 	r.direct = func(ctx context.Context, p plan, shards []uint32) (*wire.CountResponse, Verdict) {
 		return o.count(ctx, p, req, shards)
 	}
-	r.askOwner = func(ctx context.Context, client wire.RangesClient, shards []uint32) (*wire.CountResponse, error) {
+	r.askOwner = func(ctx context.Context, to *owner, shards []uint32) (*wire.CountResponse, error) {
 		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
-			return client.Count(ctx, narrowCount(req, view, shards))
+			return to.client.Count(ctx, narrowCount(req, view, shards))
 		})
 	}
 	answers, verdict := r.run(ctx, portions)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -84,8 +85,8 @@ func newWideCluster() *wideCluster {
 		g := &c.gateways[i]
 		g.router = newRouter(func(address string) wire.ShardsClient { return processLink{from: g, to: &c.processes[number(address)]} })
 		g.router.Adopt(c.layout)
-		g.server = NewRangeServer(&g.router.Spread)
-		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), func(address string) wire.RangesClient { return gatewayLink{&c.gateways[number(address)]} })
+		g.server = NewRangeServer(&g.router.Spread, &sched.Probe{})
+		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{&c.gateways[number(address)]} })
 		g.List([]string{"0", "1", "2", "3"})
 	}
 	return c

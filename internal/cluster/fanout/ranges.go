@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,13 +28,14 @@ var errOwnerIsFull = status.Error(codes.ResourceExhausted, "this gateway has too
 type RangeServer struct {
 	wire.UnimplementedRangesServer
 	spread *Spread
+	probe  *sched.Probe
 	sets   setCache
 	held   *semaphore.Weighted
 }
 
 // NewRangeServer returns a wire.RangesServer.
-func NewRangeServer(spread *Spread) *RangeServer {
-	return &RangeServer{spread: spread, sets: newSetCache(), held: semaphore.NewWeighted(mostHeldShards)}
+func NewRangeServer(spread *Spread, probe *sched.Probe) *RangeServer {
+	return &RangeServer{spread: spread, probe: probe, sets: newSetCache(), held: semaphore.NewWeighted(mostHeldShards)}
 }
 
 // begin makes room for a part, and gives its view the sets that came as hashes. Unless it fails, the caller must call end.
@@ -67,16 +68,13 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 	return &wire.PartScans{
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
+		GatewayWaitUs: uint64(s.probe.Wait().Microseconds()),
 	}, nil
 }
 
 // foundIn undoes the last step of Search. A nil part has nothing.
 func foundIn(part *wire.PartScans) *Found {
-	slowest := Wait{
-		Process: part.GetSlowestProcess(),
-		Took:    time.Duration(part.GetSlowestUs()) * time.Microsecond,
-		Inside:  time.Duration(part.GetSlowestInsideUs()) * time.Microsecond,
-	}
+	slowest := Wait{Process: part.GetSlowestProcess(), Took: microseconds(part.GetSlowestUs()), Inside: microseconds(part.GetSlowestInsideUs())}
 	return &Found{Answered: part.GetAnswered(), Scans: part.GetScans(), Loads: part.GetLoads(), Slowest: slowest}
 }
 

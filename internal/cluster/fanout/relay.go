@@ -11,8 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -48,7 +46,7 @@ var (
 type relay[A response] struct {
 	*Owners
 	plan     plan
-	askOwner func(context.Context, wire.RangesClient, []uint32) (A, error)
+	askOwner func(context.Context, *owner, []uint32) (A, error)
 	direct   func(context.Context, plan, []uint32) (A, Verdict)
 
 	// began is a reading of clock, and the other times count from it.
@@ -126,7 +124,7 @@ func (p portion) isAnsweredBy(answer response) bool {
 }
 
 func (r *relay[A]) call(ctx context.Context, p portion) reply[A] {
-	answer, err := r.askOwner(ctx, p.owner.client, p.shards)
+	answer, err := r.askOwner(ctx, p.owner, p.shards)
 	if len(answer.GetAnswered()) > 0 {
 		p.owner.serve()
 	}

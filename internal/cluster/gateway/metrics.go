@@ -29,6 +29,9 @@ func newMetrics(cfg Config, writersPlaces *admit.Queue) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_queue_memory_bytes", Help: "The memory that admitted requests have reserved in this gateway.",
 	}, func() float64 { return float64(cfg.Queue.State().Memory) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_queue_searches_allowed", Help: "How many searches this gateway may begin each second. It is infinite unless the gateways are overloaded.",
+	}, func() float64 { return cfg.Queue.State().Intake })
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spur_charged_seconds_total", Help: "The work charged to callers, in seconds of one core.",
 	}, func() float64 { return cfg.Queue.State().Charged.Seconds() })

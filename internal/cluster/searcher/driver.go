@@ -63,6 +63,7 @@ func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.N
 	if parsing := cost.Parse(req.Query); parsing > cost.Allowance {
 		return s.parseAndEnter(d, req, need, parsing)
 	}
+	need.Begins = true
 	if err := d.enter(req.Credentials, need); err != nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.N
 func (s *Searcher) parseAndEnter(d *driver, req *wire.BeginRequest, need admit.Need, parsing time.Duration) (*job, error) {
 	// The gateway and the catalog parse it, and then each shard process.
 	const parses = 4
-	if err := d.enter(req.Credentials, admit.Need{Work: parses * parsing, Local: true}); err != nil {
+	if err := d.enter(req.Credentials, admit.Need{Work: parses * parsing, Local: true, Begins: true}); err != nil {
 		return nil, err
 	}
 	d.charged = cost.Request + parses*parsing
