@@ -9,7 +9,7 @@ const (
 	// A request is wide if it has at least wideRoutes routes. A departure follows the last by gapPerRoute for each route
 	// that the last went to, up to longestGap. That is a few times as long as a gateway's machine spends on their packets.
 	wideRoutes  = 48
-	gapPerRoute = 150 * time.Microsecond
+	gapPerRoute = 250 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
 )
 

@@ -9,7 +9,7 @@ import (
 
 func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		const routes = 100
+		const routes = 60
 		gap := routes * gapPerRoute
 		var d departures
 		groups := make([]*group, routes)
