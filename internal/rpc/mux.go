@@ -98,14 +98,19 @@ type muxConn struct {
 }
 
 func (c muxConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return unpack(c.client.Invoke(ctx, method, request, response))
+	return unpack(mux.Invoke(ctx, c.client, method, request.(mux.Message), response.(mux.Message)))
 }
 
 // Mux is Conn for the calls that every search makes. The peer must be a Server.
 func (p *Pool) Mux(addr string) grpc.ClientConnInterface {
+	return muxConn{p.Conn(addr), p.Caller(addr)}
+}
+
+// Caller returns the client behind Mux, for making many calls without a goroutine for each.
+func (p *Pool) Caller(addr string) *mux.Client {
 	dial := func(ctx context.Context) (io.ReadWriteCloser, error) { return p.dialMux(ctx, addr) }
-	conn, _ := p.muxes.LoadOrStore(addr, muxConn{p.Conn(addr), mux.NewClient(p.ctx, dial)})
-	return conn.(muxConn)
+	client, _ := p.muxes.LoadOrStore(addr, mux.NewClient(p.ctx, dial))
+	return client.(*mux.Client)
 }
 
 func (p *Pool) dialMux(ctx context.Context, addr string) (io.ReadWriteCloser, error) {

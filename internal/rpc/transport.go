@@ -62,7 +62,7 @@ type Pool struct {
 	config  *tls.Config
 	options []grpc.DialOption
 	conns   sync.Map // address to *grpc.ClientConn
-	muxes   sync.Map // address to muxConn
+	muxes   sync.Map // address to *mux.Client
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -25,7 +25,7 @@ func (s *Spread) lookUpAnywhere(ctx context.Context, req *wire.LookupRequest) *w
 	var calls sync.WaitGroup
 	for peer, own := range wants {
 		calls.Go(func() {
-			resp, _ := peer.client.Lookup(ctx, NarrowLookup(req, own)) // A silent replica has nothing to offer.
+			resp, _ := peer.lookUp(ctx, NarrowLookup(req, own)) // A silent replica has nothing to offer.
 			mu.Lock()
 			defer mu.Unlock()
 			merged.Found = append(merged.Found, resp.GetFound()...)

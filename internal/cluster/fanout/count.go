@@ -7,6 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -30,11 +31,9 @@ func narrowCount(req *wire.CountRequest, view *wire.View, shards []uint32) *wire
 
 // count asks some of a request's shards.
 func (s *Spread) count(ctx context.Context, p plan, req *wire.CountRequest, shards []uint32) (*wire.CountResponse, Verdict) {
-	views := newViews(req.View)
-	parts, verdict := scatter(ctx, s, p, shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
-		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
-			return peer.client.Count(ctx, narrowCount(req, view, shards))
-		})
+	parts, verdict := scatter(ctx, s, p, shards, question[*wire.CountResponse]{
+		method: wire.Shards_Count_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.CountResponse],
+		request: func(view *wire.View, shards []uint32) mux.Message { return narrowCount(req, view, shards) },
 	})
 	// Two replicas may both have answered for a shard, which must count once.
 	counts := make([]*wire.CountResponse, len(parts))

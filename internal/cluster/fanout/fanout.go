@@ -7,11 +7,13 @@ package fanout
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -60,6 +62,22 @@ func (s *Spread) hasMap() bool {
 	}
 }
 
+// runs yields the runs of neighbours in a list of shards that have the same route, which may be nil.
+func (s *Spread) runs(shards []uint32) iter.Seq2[*Route, []uint32] {
+	return func(yield func(*Route, []uint32) bool) {
+		for start := 0; start < len(shards); {
+			route, end := s.Route(shards[start]), start+1
+			for end < len(shards) && s.Route(shards[end]) == route {
+				end++
+			}
+			if !yield(route, shards[start:end:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
 // WayBack is how long before a call's deadline a shard process stops working, so that its answer arrives in time.
 const WayBack = 100 * time.Millisecond
 
@@ -92,13 +110,13 @@ func (s *Spread) plan(view *wire.View, patience Patience) plan {
 // Fetch implements Shards. A file may come twice.
 func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest, patience Patience) (*wire.FetchResponse, Verdict) {
 	wants := byShard(req.Wants)
-	views := newViews(req.View)
-	parts, verdict := scatter(ctx, s, s.plan(req.View, patience), wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
-		return withView(views, func(view *wire.View) (*wire.FetchResponse, error) {
+	parts, verdict := scatter(ctx, s, s.plan(req.View, patience), wire.ShardsOf(req.Wants), question[*wire.FetchResponse]{
+		method: wire.Shards_Fetch_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.FetchResponse],
+		request: func(view *wire.View, shards []uint32) mux.Message {
 			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}
 			part.MaxBytes = shareOf(req.MaxBytes, len(part.Wants), len(req.Wants))
-			return peer.client.Fetch(ctx, part)
-		})
+			return part
+		},
 	})
 	merged := &wire.FetchResponse{Work: &wire.Work{}}
 	for _, part := range parts {
@@ -125,8 +143,9 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest, patience P
 	}
 	wants := byShard(req.Wants)
 	p := plan{rotation: req.Epoch, hedge: 4 * s.Hedge, patience: patience}
-	parts, verdict := scatter(ctx, s, p, wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
-		return peer.client.Lookup(ctx, NarrowLookup(req, wants.of(shards)))
+	parts, verdict := scatter(ctx, s, p, wire.ShardsOf(req.Wants), question[*wire.LookupResponse]{
+		method: wire.Shards_Lookup_FullMethodName, newAnswer: newOf[wire.LookupResponse],
+		request: func(_ *wire.View, shards []uint32) mux.Message { return NarrowLookup(req, wants.of(shards)) },
 	})
 	merged := &wire.LookupResponse{Work: &wire.Work{}}
 	for _, part := range parts {
@@ -140,10 +159,11 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest, patience P
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) *wire.DigestResponse {
 	p := plan{rotation: req.Epoch, hedge: slowHedge, work: digestWork}
-	parts, _ := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
-		return peer.client.Digest(ctx, &wire.DigestRequest{
-			History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last,
-		})
+	parts, _ := scatter(ctx, s, p, req.Shards, question[*wire.DigestResponse]{
+		method: wire.Shards_Digest_FullMethodName, newAnswer: newOf[wire.DigestResponse],
+		request: func(_ *wire.View, shards []uint32) mux.Message {
+			return &wire.DigestRequest{History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last}
+		},
 	})
 	return mergeDigests(parts)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/fanout/fanouttest"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -74,7 +75,7 @@ func over(first *fake, twins ...*fake) (*Spread, *Route) {
 func routeTo(replicas ...*fake) *Route {
 	route := &Route{}
 	for _, f := range replicas {
-		route.Peers = append(route.Peers, NewPeer("", "", f))
+		route.Peers = append(route.Peers, NewPeer("", "", fanouttest.Caller(f)))
 	}
 	return route
 }

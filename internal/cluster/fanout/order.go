@@ -31,11 +31,10 @@ type candidate struct {
 	latency time.Duration
 }
 
-func (r *Route) candidates(now time.Duration) []candidate {
-	candidates := make([]candidate, len(r.Peers))
-	for i, peer := range r.Peers {
+func (r *Route) appendCandidates(candidates []candidate, now time.Duration) []candidate {
+	for _, peer := range r.Peers {
 		h := peer.read()
-		candidates[i] = candidate{peer, h.stateAt(now), h.latency}
+		candidates = append(candidates, candidate{peer, h.stateAt(now), h.latency})
 	}
 	return candidates
 }
@@ -44,7 +43,8 @@ func (r *Route) candidates(now time.Duration) []candidate {
 // that are alike, the rotation says whose turn it is, and a slow one leaves some of its turns to the next.
 func order(byIndex []candidate, rotation uint64) []*Peer {
 	first := int(rotation % uint64(len(byIndex)))
-	turns := slices.Concat(byIndex[first:], byIndex[:first])
+	var room [3]candidate // It keeps the usual replicas off the heap.
+	turns := append(append(room[:0], byIndex[first:]...), byIndex[:first]...)
 	if len(turns) > 1 && yields(turns[0].latency, turns[1].latency, rotation) {
 		turns[0], turns[1] = turns[1], turns[0]
 	}

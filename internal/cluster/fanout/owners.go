@@ -159,20 +159,16 @@ func (o *Owners) cut(view *wire.View, shards []uint32) []portion {
 		return nil
 	}
 	var portions []portion
-	var last *Route
-	routes, current := 0, 0
-	for i, shard := range shards {
-		if route := o.Route(shard); route != last || i == 0 {
-			last = route
-			routes++
-			to := ownerOf(route, gateways)
-			current = slices.IndexFunc(portions, func(p portion) bool { return p.owner == to })
-			if current < 0 {
-				current = len(portions)
-				portions = append(portions, portion{owner: to})
-			}
+	routes := 0
+	for route, run := range o.runs(shards) {
+		routes++
+		to := ownerOf(route, gateways)
+		i := slices.IndexFunc(portions, func(p portion) bool { return p.owner == to })
+		if i < 0 {
+			i = len(portions)
+			portions = append(portions, portion{owner: to})
 		}
-		portions[current].shards = append(portions[current].shards, shard)
+		portions[i].shards = append(portions[i].shards, run...)
 	}
 	if routes < wideRoutes {
 		return nil

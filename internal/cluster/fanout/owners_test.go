@@ -20,6 +20,8 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/fanout/fanouttest"
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -83,7 +85,9 @@ func newWideCluster() *wideCluster {
 	}
 	for i := range c.gateways {
 		g := &c.gateways[i]
-		g.router = newRouter(func(address string) wire.ShardsClient { return processLink{from: g, to: &c.processes[number(address)]} })
+		g.router = newRouter(func(address string) mux.Caller {
+			return fanouttest.Caller(processLink{from: g, to: &c.processes[number(address)]})
+		})
 		g.router.Adopt(c.layout)
 		g.server = NewRangeServer(&g.router.Spread, &sched.Probe{})
 		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{&c.gateways[number(address)]} })

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -34,20 +35,29 @@ func clock() time.Duration { return time.Since(started) }
 type Peer struct {
 	monitor
 	name, address string
-	client        wire.ShardsClient
+	caller        mux.Caller
 	// hedges bounds the calls that it gets because its twin is late.
 	hedges     hedge.Budget
 	failureLog rate.Sometimes
 }
 
 // NewPeer returns a Peer of which nothing is known yet.
-func NewPeer(name, address string, client wire.ShardsClient) *Peer {
-	p := &Peer{name: name, address: address, client: client, failureLog: rate.Sometimes{Interval: logEvery}}
+func NewPeer(name, address string, caller mux.Caller) *Peer {
+	p := &Peer{name: name, address: address, caller: caller, failureLog: rate.Sometimes{Interval: logEvery}}
 	p.askNothing = func(ctx context.Context) error {
-		_, err := client.Lookup(ctx, &wire.LookupRequest{})
+		_, err := p.lookUp(ctx, &wire.LookupRequest{})
 		return err
 	}
 	return p
+}
+
+// lookUp makes one call, which says nothing of the peer's health.
+func (p *Peer) lookUp(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+	resp := &wire.LookupResponse{}
+	if err := mux.Invoke(ctx, p.caller, wire.Shards_Lookup_FullMethodName, req, resp); err != nil {
+		return nil, err
+	}
+	return resp, nil
 }
 
 func (p *Peer) logFailure(err error) {

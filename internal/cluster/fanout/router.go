@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 // Router is a Spread over the processes of a map. While it has none, every shard is late.
 type Router struct {
 	Spread
-	dial   func(address string) wire.ShardsClient
+	dial   func(address string) mux.Caller
 	routes atomic.Pointer[sharding.Table[*Route]]
 	// peers keeps what is known of each one's health from one map to the next.
 	peers map[peerKey]*Peer
@@ -32,10 +33,10 @@ type peerKey struct{ name, address string }
 
 // NewRouter returns a Router that calls through pool.
 func NewRouter(pool *rpc.Pool) *Router {
-	return newRouter(func(address string) wire.ShardsClient { return wire.NewShardsClient(pool.Mux(address)) })
+	return newRouter(func(address string) mux.Caller { return pool.Caller(address) })
 }
 
-func newRouter(dial func(address string) wire.ShardsClient) *Router {
+func newRouter(dial func(address string) mux.Caller) *Router {
 	r := &Router{dial: dial}
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })

@@ -11,8 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/spur-search/spur/internal/rpc/mux"
 )
 
 const (
@@ -90,32 +88,19 @@ type group struct {
 	declined []*Peer
 }
 
-// call is one request to one peer.
-type call[Resp any] struct {
-	peer   *Peer
-	groups []*group
-	began  time.Duration
-	hedged bool
-	// hadServed is the peer's count of answers when the call began.
-	hadServed int64
-
-	resp Resp
-	err  error
-	took time.Duration
-}
-
 // scatterer is one request's progress. Only scatter's goroutine touches it.
-type scatterer[Resp response] struct {
+type scatterer[Resp answer] struct {
 	plan
-	ctx     context.Context
-	ask     func(context.Context, *Peer, []uint32) (Resp, error)
-	results chan *call[Resp]
+	question[Resp]
+	ctx   context.Context
+	inbox inbox
 	// departures is nil unless the request is wide.
 	departures *departures
-	// review fires when it is time to look for late calls.
-	review *time.Timer
+	// review wakes the inbox at reviewAt, when it is time to look for late calls.
+	review   *time.Timer
+	reviewAt time.Duration
 
-	inFlight map[*call[Resp]]struct{}
+	inFlight map[*call]struct{}
 	answered bitset.BitSet
 	parts    []part[Resp]
 	// lateAfter is how long a call may take before it is hedged. It is zero while that isn't known: a
@@ -130,9 +115,7 @@ type scatterer[Resp response] struct {
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
 // shard out or is late. It returns by ctx's deadline with what it has.
-func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) ([]part[Resp], Verdict) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []uint32, q question[Resp]) ([]part[Resp], Verdict) {
 	if !spread.awaitMap(ctx) {
 		return nil, Verdict{Late: shards}
 	}
@@ -144,21 +127,24 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		wait, p.rotation = batches.next(groups)
 	}
 	now := clock()
+	var candidates []candidate
 	for _, g := range groups {
-		g.untried = order(g.route.candidates(now), p.rotation)
+		candidates = g.route.appendCandidates(candidates[:0], now)
+		g.untried = order(candidates, p.rotation)
 	}
 	s := &scatterer[Resp]{
 		plan:        p,
+		question:    q,
 		ctx:         ctx,
+		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
 		departures:  batches,
-		ask:         ask,
-		results:     make(chan *call[Resp], len(groups)),
-		review:      time.NewTimer(wait + p.hedge),
-		inFlight:    make(map[*call[Resp]]struct{}, len(groups)),
+		inFlight:    make(map[*call]struct{}, len(groups)),
 		parts:       make([]part[Resp], 0, len(groups)),
 		giveUpAfter: maxGiveUpAfter,
 		stuckFrom:   p.lastChance(ctx),
 	}
+	s.reviewAt = clock() + wait + p.hedge
+	s.review = time.AfterFunc(wait+p.hedge, s.inbox.wake)
 	defer s.review.Stop()
 	// The calls have the request's deadline, by which processes know when to stop, even if the wait for them ends sooner.
 	waiting := ctx
@@ -166,6 +152,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		left := time.Until(deadline)
 		s.giveUpAfter = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
 		if p.waits == briefly {
+			var cancel context.CancelFunc
 			waiting, cancel = context.WithTimeout(ctx, left-ownersWayBack)
 			defer cancel()
 		}
@@ -178,88 +165,77 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	if s.firstCalls <= fewCalls {
 		s.lateAfter = s.hedge
 	}
-	for waiting.Err() == nil && s.waiting() {
-		select {
-		case c := <-s.results:
-			s.finish(c)
-		case <-s.review.C:
-			s.hedgeLate()
-			s.review.Reset(s.hedge / 2)
-		case <-waiting.Done():
-		}
-	}
+	s.gather(waiting)
 	s.abandon()
 	return s.parts, s.verdict(groups)
 }
 
+// gather takes answers and hedges, for as long as that is of use and ctx lasts.
+func (s *scatterer[Resp]) gather(ctx context.Context) {
+	stop := context.AfterFunc(ctx, s.inbox.wake)
+	defer stop()
+	for ctx.Err() == nil && s.waiting() {
+		for _, c := range s.inbox.await() {
+			s.receive(c)
+		}
+		if clock() >= s.reviewAt && ctx.Err() == nil {
+			s.hedgeLate()
+			s.reviewIn(s.hedge / 2)
+		}
+	}
+}
+
+func (s *scatterer[Resp]) reviewIn(wait time.Duration) {
+	s.reviewAt = clock() + wait
+	s.review.Reset(wait)
+}
+
 // groupByRoute gathers the shards that have the same peers. Each of those peers earns a part of a hedge.
-func groupByRoute(spread *Spread, shards []uint32) (groups []*group) {
-	byRoute := map[*Route]*group{}
-	var last *Route
-	var g *group
-	for _, shard := range shards {
-		route := spread.Route(shard)
+func groupByRoute(spread *Spread, shards []uint32) []*group {
+	const usualShardsPerRoute = 4
+	groups := make([]*group, 0, len(shards)/usualShardsPerRoute)
+	byRoute := make(map[*Route]*group, cap(groups))
+	for route, run := range spread.runs(slices.Clone(shards)) {
 		if route == nil {
 			continue
 		}
-		if route != last { // Neighbouring shards mostly share a route, which saves the lookup.
-			last, g = route, byRoute[route]
+		if g := byRoute[route]; g != nil {
+			g.shards = append(g.shards, run...)
+			continue
 		}
-		if g == nil {
-			g = &group{route: route}
-			byRoute[route] = g
-			groups = append(groups, g)
-			for _, peer := range route.Peers {
-				peer.hedges.Earn(1)
-			}
+		g := &group{route: route, shards: run}
+		groups, byRoute[route] = append(groups, g), g
+		for _, peer := range route.Peers {
+			peer.hedges.Earn(1)
 		}
-		g.shards = append(g.shards, shard)
 	}
 	return groups
 }
 
 // launch asks each group's next peer, with one call for all groups that share it. The calls leave after a wait.
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
-	calls := make(map[*Peer]*call[Resp], len(groups))
-	departure := clock() + wait
-	leaving := s.ctx
-	if wait > 0 {
-		leaving = mux.LeavingAt(s.ctx, time.Now().Add(wait))
-	}
+	calls := make(map[*Peer]*call, len(groups))
+	began, departure := clock()+wait, time.Now().Add(wait)
 	for _, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
 		}
 		peer := g.untried[0]
 		g.untried = g.untried[1:]
-		if calls[peer] == nil {
-			calls[peer] = &call[Resp]{peer: peer, began: departure, hadServed: peer.read().served}
+		c := calls[peer]
+		if c == nil {
+			c = &call{peer: peer, began: began, hadServed: peer.read().served}
+			calls[peer] = c
 		}
-		calls[peer].groups = append(calls[peer].groups, g)
+		c.groups, c.shards = append(c.groups, g), append(c.shards, g.shards...)
+		c.Insist = c.Insist || slices.Contains(g.unlinked, peer)
 	}
 	for _, c := range calls {
-		s.inFlight[c] = struct{}{}
-		var shards []uint32
-		ctx := leaving
-		for _, g := range c.groups {
-			shards = append(shards, g.shards...)
-			if slices.Contains(g.unlinked, c.peer) {
-				ctx = mux.Insist(s.ctx)
-			}
+		if wait > 0 && !c.Insist {
+			c.Departure = departure
 		}
-		go s.send(ctx, c, shards)
-	}
-}
-
-func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint32) {
-	c.resp, c.err = s.ask(ctx, c.peer, shards)
-	c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
-	if c.err == nil {
-		c.peer.serve()
-	}
-	select {
-	case s.results <- c:
-	case <-s.ctx.Done():
+		s.inFlight[c] = struct{}{}
+		s.start(c, s.views.short)
 	}
 }
 
@@ -273,18 +249,13 @@ func (s *scatterer[Resp]) waiting() bool {
 	return false
 }
 
-// needed reports whether some of the call's shards are still unanswered.
-func (c *call[Resp]) needed() bool {
-	return slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
-}
-
-// peerServesNobody reports whether the peer has answered none of this gateway's requests since the call began.
-func (c *call[Resp]) peerServesNobody() bool { return c.peer.read().served == c.hadServed }
-
 var errSilent = errors.New("no answer in time")
 
-// abandon counts the calls that are still in flight against their peers, unless the request's caller has gone.
+// abandon cancels the calls that are still in flight. They count against their peers, unless the request's caller has gone.
 func (s *scatterer[Resp]) abandon() {
+	for c := range s.inFlight {
+		c.peer.caller.Abandon(&c.Call)
+	}
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return
 	}
@@ -305,13 +276,13 @@ func (s *scatterer[Resp]) abandon() {
 func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
 
 // finish handles a call that has returned, and asks other peers for the shards that it left unanswered.
-func (s *scatterer[Resp]) finish(c *call[Resp]) {
+func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 	if c.err != nil && s.ctx.Err() != nil {
 		return // It is abandoned, with the others in flight.
 	}
 	delete(s.inFlight, c)
 	if c.err == nil {
-		s.take(c)
+		s.take(c, resp)
 	} else {
 		c.peer.fail()
 		c.peer.logFailure(c.err)
@@ -355,8 +326,8 @@ func (g *group) tries(peer *Peer) int {
 }
 
 // take keeps a call's answer, if it is the first for any shard.
-func (s *scatterer[Resp]) take(c *call[Resp]) {
-	answered := c.resp.GetAnswered()
+func (s *scatterer[Resp]) take(c *call, resp Resp) {
+	answered := resp.GetAnswered()
 	fresh := make([]uint32, 0, len(answered))
 	for _, shard := range answered {
 		if !s.isAnswered(shard) {
@@ -367,7 +338,7 @@ func (s *scatterer[Resp]) take(c *call[Resp]) {
 	if len(fresh) == 0 {
 		return
 	}
-	s.parts = append(s.parts, part[Resp]{resp: c.resp, fresh: fresh, peer: c.peer, took: c.took})
+	s.parts = append(s.parts, part[Resp]{resp: resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
 		c.peer.time(c.took)
 	}
@@ -384,7 +355,7 @@ func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
 	} else {
 		s.lateAfter = max(s.hedge, longFactor*median)
 	}
-	s.review.Reset(min(s.lateAfter-median, s.hedge))
+	s.reviewIn(min(s.lateAfter-median, s.hedge))
 }
 
 // hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
@@ -427,7 +398,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 
 // spendHedge charges a hedge to the twin that would get most of the call's shards, and reports whether
 // its budget allowed that. With no twin left to ask, a hedge is only a ping, and is free.
-func (c *call[Resp]) spendHedge() bool {
+func (c *call) spendHedge() bool {
 	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
 	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -78,13 +79,13 @@ func (s *Spread) searchPlan(req *wire.SearchRequest, patience Patience) plan {
 
 // search asks some shards, of so many in all that the request's limits are for.
 func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, shards []uint32, all int) (*Found, Verdict) {
-	views := newViews(req.View)
-	parts, verdict := scatter(ctx, s, p, shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
-		return withView(views, func(view *wire.View) (*wire.Scans, error) {
+	parts, verdict := scatter(ctx, s, p, shards, question[*wire.Scans]{
+		method: wire.Shards_Search_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.Scans],
+		request: func(view *wire.View, shards []uint32) mux.Message {
 			part := narrow(req, shards, all)
 			part.View = view
-			return peer.client.Search(ctx, part)
-		})
+			return part
+		},
 	})
 	found := &Found{Work: &wire.Work{}, Answered: make([]uint32, 0, len(shards)), Loads: make([]*wire.Load, 0, len(parts))}
 	for _, part := range parts {

@@ -45,7 +45,7 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 	for peer, asked := range wants {
 		calls.Go(func() {
 			// A call that fails has answered for no shard.
-			resp, _ := peer.client.Lookup(ctx, &wire.LookupRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Wants: asked})
+			resp, _ := peer.lookUp(ctx, &wire.LookupRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Wants: asked})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, want := range asked {

@@ -43,7 +43,7 @@ type Verdict struct {
 
 // givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
 // The catalog's word only shortens that wait: it may be the catalog that is cut off.
-func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
+func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	if s.waits == toDeadline || !c.hedged || now-c.began < s.hedge {
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/cluster/fanout/fanouttest"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
 			bubble(t, func(t *testing.T) {
 				defer time.Sleep(pingTimeout) // The last witness is pinged as the others' pings end.
 				spread := apart([]*fake{{takes: paused}}, []*fake{{takes: paused}}, []*fake{{takes: paused}})
-				peers := []*Peer{NewPeer("", "", c.bystander)}
+				peers := []*Peer{NewPeer("", "", fanouttest.Caller(c.bystander))}
 				for _, shard := range all {
 					peers = append(peers, spread.Route(shard).Peers...)
 				}
@@ -122,7 +123,7 @@ func TestAPeerWhoseLinkFailsIsTriedAFewTimes(t *testing.T) {
 	for losses, missing := range map[int32][]uint32{mostTries - 1: nil, 100: all} {
 		bubble(t, func(t *testing.T) {
 			peer := &relinked{losses: losses}
-			route := &Route{Peers: []*Peer{NewPeer("", "", peer)}}
+			route := &Route{Peers: []*Peer{NewPeer("", "", fanouttest.Caller(peer))}}
 			require.Equal(t, judged{missing: missing}, judge(t, &Spread{Route: func(uint32) *Route { return route }, Hedge: delay}, time.Second, 0))
 			require.EqualValues(t, mostTries, peer.calls.Load())
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/fanout/fanouttest"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func onProcesses(t *testing.T, processes []process, test func(*testing.T, *Searc
 		var peers []*fanout.Peer
 		for _, p := range processes {
 			p.world, p.stopped = w, make(chan struct{})
-			peer := fanout.NewPeer("", "", &p)
+			peer := fanout.NewPeer("", "", fanouttest.Caller(&p))
 			peers, routes = append(peers, peer), append(routes, &fanout.Route{Peers: []*fanout.Peer{peer}})
 		}
 		fanout.Introduce(peers)

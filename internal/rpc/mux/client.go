@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,8 +35,6 @@ const (
 type Client struct {
 	ctx  context.Context
 	dial func(context.Context) (io.ReadWriteCloser, error)
-	// changed fires when link or failure is set.
-	changed wait.Signal
 
 	// mu comes before the link's lock.
 	mu sync.Mutex
@@ -45,117 +44,109 @@ type Client struct {
 	link    *link
 	failure error
 	// refusedAt is when the last dial failed, if it failed at once. Unless that was just now, a call
-	// made with Insist clears failure and signals redial, which ends the pause before the next dial.
+	// that insists clears failure and signals redial, which ends the pause before the next dial.
 	refusedAt time.Time
 	redial    chan struct{}
 	lastID    uint32
-	waiting   map[uint32]chan reply
-}
-
-type reply struct {
-	body []byte
-	err  error
+	// waiting holds the calls that are on the link, and parked those that wait for a dial.
+	waiting map[uint32]*Call
+	parked  []*Call
 }
 
 // NewClient returns a client that works until ctx ends.
 func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteCloser, error)) *Client {
-	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]chan reply{}, redial: make(chan struct{}, 1)}
+	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]*Call{}, redial: make(chan struct{}, 1)}
 }
 
-type insistKey struct{}
-
-// Insist returns a context whose calls wait for another dial, where they would fail
-// because the link was lost or an earlier dial failed. It is for a caller with nobody else to ask.
-func Insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistKey{}, true) }
-
-type departureKey struct{}
-
-// LeavingAt returns a context whose calls wait until some time, so that those for one peer share a packet, as do their answers.
-func LeavingAt(ctx context.Context, departure time.Time) context.Context {
-	return context.WithValue(ctx, departureKey{}, departure)
-}
-
-// Invoke makes a call, for a generated client. Its errors are gRPC statuses.
-func (c *Client) Invoke(ctx context.Context, method string, request, response any) error {
-	encoded, err := encode(requestPrefix+len(method), request.(message))
+// Start implements Caller.
+func (c *Client) Start(call *Call) {
+	encoded, err := encode(requestPrefix+len(call.Method), call.Request)
 	if err != nil {
-		return err
+		call.Done(nil, err)
+		return
 	}
-	encoded.bytes[requestPrefix-1] = byte(len(method))
-	copy(encoded.bytes[requestPrefix:], method)
-	var id uint32
-	replied := make(chan reply, 1)
-	err = ctx.Err()
-	if err == nil {
-		err = c.changed.Until(ctx, func() bool { return c.send(ctx, encoded, &id, replied) })
-	}
-	if err != nil {
-		return grpcstatus.FromContextError(ctx.Err()).Err()
-	}
-	select {
-	case r := <-replied:
-		if r.err != nil {
-			return r.err
-		}
-		return response.(message).UnmarshalVT(r.body)
-	case <-ctx.Done():
-		c.abandon(ctx, id)
-		return grpcstatus.FromContextError(ctx.Err()).Err()
-	}
-}
-
-// send queues a request and sets its id, or fails it. It reports false if it must wait for a dial.
-func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied chan reply) bool {
-	var timeout time.Duration
-	if deadline, ok := ctx.Deadline(); ok {
-		timeout = max(1, time.Until(deadline))
-	}
-	binary.BigEndian.PutUint64(request.bytes, uint64(timeout))
+	encoded.bytes[requestPrefix-1] = byte(len(call.Method))
+	copy(encoded.bytes[requestPrefix:], call.Method)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.called = true
+	call.encoded, c.called = encoded, true
+	c.send(call)
+}
+
+// send queues a call, fails it or parks it. The caller holds mu.
+func (c *Client) send(call *Call) {
 	switch {
 	case c.link != nil:
-		c.lastID = max(1, c.lastID+1)
-		*id = c.lastID
-		c.waiting[*id] = replied
-		if departure, ok := ctx.Value(departureKey{}).(time.Time); ok {
-			c.link.hold(outgoing{kind: kindHeldRequest, id: *id, buffer: request}, departure)
-		} else {
-			c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
-		}
-		return true
-	case c.failure != nil && c.keeping && time.Since(c.refusedAt) > firstPause && ctx.Value(insistKey{}) != nil:
+		c.queue(call)
+		return
+	case c.failure != nil && c.keeping && call.Insist && time.Since(c.refusedAt) > firstPause:
 		c.failure = nil
 		select {
 		case c.redial <- struct{}{}:
 		default:
 		}
 	case c.failure != nil:
-		replied <- reply{err: c.failure}
-		return true
+		call.Done(nil, c.failure)
+		return
 	case !c.keeping:
 		c.keeping = true
 		go c.keep()
 	}
-	return false
+	c.parked = append(c.parked, call)
 }
 
-func (c *Client) abandon(ctx context.Context, id uint32) {
+// unpark sends the parked calls again, after a change of link or failure. The caller holds mu.
+func (c *Client) unpark() {
+	parked := c.parked
+	c.parked = nil
+	// One that insists clears the failure, which the others must get first.
+	var insisting []*Call
+	for _, call := range parked {
+		if call.Insist {
+			insisting = append(insisting, call)
+		} else {
+			c.send(call)
+		}
+	}
+	for _, call := range insisting {
+		c.send(call)
+	}
+}
+
+func (c *Client) queue(call *Call) {
+	var timeout time.Duration
+	if !call.Deadline.IsZero() {
+		timeout = max(1, time.Until(call.Deadline))
+	}
+	binary.BigEndian.PutUint64(call.encoded.bytes, uint64(timeout))
+	c.lastID = max(1, c.lastID+1)
+	call.id = c.lastID
+	c.waiting[call.id] = call
+	if call.Departure.IsZero() {
+		c.link.post(outgoing{kind: kindRequest, id: call.id, buffer: call.encoded})
+	} else {
+		c.link.hold(outgoing{kind: kindHeldRequest, id: call.id, buffer: call.encoded}, call.Departure)
+	}
+	call.encoded = nil
+}
+
+// Abandon implements Caller.
+func (c *Client) Abandon(call *Call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.waiting[id] == nil {
+	if c.waiting[call.id] != call {
+		c.parked = slices.DeleteFunc(c.parked, func(other *Call) bool { return other == call })
 		return
 	}
-	delete(c.waiting, id)
-	queued, begun := c.link.withdraw(id)
-	cancel := outgoing{kind: kindCancel, id: id}
+	delete(c.waiting, call.id)
+	queued, begun := c.link.withdraw(call.id)
+	cancel := outgoing{kind: kindCancel, id: call.id}
 	switch {
 	case queued && !begun: // The peer has none of it.
-	case ctx.Value(departureKey{}) != nil:
-		c.link.hold(cancel, time.Now().Add(cancelWait))
-	default:
+	case call.Departure.IsZero():
 		c.link.post(cancel)
+	default:
+		c.link.hold(cancel, time.Now().Add(cancelWait))
 	}
 }
 
@@ -166,19 +157,19 @@ func (c *Client) isEngaged(spokeLast bool) bool {
 }
 
 func (c *Client) receive(k kind, id uint32, body []byte) {
-	r := reply{body: body}
+	var err error
 	if k != kindAnswer {
 		var s status.Status
 		if k != kindFailure || proto.Unmarshal(body, &s) != nil || s.Code == int32(codes.OK) {
 			s.Code, s.Message = int32(codes.Internal), "an answer is malformed"
 		}
-		r.err = grpcstatus.ErrorProto(&s)
+		err = grpcstatus.ErrorProto(&s)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if replied := c.waiting[id]; replied != nil {
+	if call := c.waiting[id]; call != nil {
 		delete(c.waiting, id)
-		replied <- r
+		call.Done(body, err)
 	}
 }
 
@@ -202,8 +193,8 @@ func (c *Client) keep() {
 	if c.ctx.Err() != nil {
 		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
 	}
+	c.unpark()
 	c.mu.Unlock()
-	c.changed.Fire()
 }
 
 // pause waits before the next dial, and reports false if ctx ended first.
@@ -260,10 +251,10 @@ func (c *Client) set(l *link, cause error) {
 	if cause != nil {
 		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())
 	}
-	for _, replied := range c.waiting {
-		replied <- reply{err: c.failure}
+	for _, call := range c.waiting {
+		call.Done(nil, c.failure)
 	}
 	clear(c.waiting)
+	c.unpark()
 	c.mu.Unlock()
-	c.changed.Fire()
 }

@@ -104,7 +104,7 @@ func withPeer(t *testing.T, test func(*testing.T, *peer)) {
 // ask sends text, and checks that so many copies come back.
 func (p *peer) ask(ctx context.Context, text []byte, copies int) error {
 	var resp wire.LookupResponse
-	err := p.Invoke(ctx, wire.Shards_Lookup_FullMethodName, &wire.LookupRequest{Epoch: uint64(copies), Wants: []*wire.Want{{Blob: text}}}, &resp)
+	err := Invoke(ctx, changed{p.Client, ctx}, wire.Shards_Lookup_FullMethodName, &wire.LookupRequest{Epoch: uint64(copies), Wants: []*wire.Want{{Blob: text}}}, &resp)
 	if err == nil && !bytes.Equal(resp.Found[0].Text, bytes.Repeat(text, copies)) {
 		return errors.New("the answer is wrong")
 	}
@@ -112,6 +112,29 @@ func (p *peer) ask(ctx context.Context, text []byte, copies int) error {
 }
 
 func (p *peer) ping(ctx context.Context) error { return p.ask(ctx, []byte("ping"), 1) }
+
+// changed makes calls with the change that a context holds, if any.
+type changed struct {
+	*Client
+	ctx context.Context
+}
+
+type changeKey struct{}
+
+func (c changed) Start(call *Call) {
+	if change, ok := c.ctx.Value(changeKey{}).(func(*Call)); ok {
+		change(call)
+	}
+	c.Client.Start(call)
+}
+
+func leavingAt(ctx context.Context, departure time.Time) context.Context {
+	return context.WithValue(ctx, changeKey{}, func(call *Call) { call.Departure = departure })
+}
+
+func insisting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, changeKey{}, func(call *Call) { call.Insist = true })
+}
 
 func later(f func() error) <-chan error {
 	done := make(chan error, 1)
@@ -132,7 +155,7 @@ func TestHeldCallsLeaveTogetherOrWithOneThatDoesNotWait(t *testing.T) {
 		var arrived atomic.Int32
 		p.work = func(context.Context) error { arrived.Add(1); return nil }
 		held := func(wait time.Duration) <-chan error {
-			ctx := LeavingAt(t.Context(), time.Now().Add(wait))
+			ctx := leavingAt(t.Context(), time.Now().Add(wait))
 			defer synctest.Wait()
 			return later(func() error { return p.ping(ctx) })
 		}
@@ -162,9 +185,9 @@ func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
 			return nil
 		}
 		departure := time.Now().Add(10 * time.Millisecond)
-		slow := later(func() error { return p.ping(LeavingAt(within1s(t), departure)) })
+		slow := later(func() error { return p.ping(leavingAt(within1s(t), departure)) })
 		synctest.Wait()
-		require.NoError(t, p.ping(LeavingAt(t.Context(), departure)))
+		require.NoError(t, p.ping(leavingAt(t.Context(), departure)))
 		require.Equal(t, groupWait, time.Since(departure))
 		require.NoError(t, <-slow)
 	})
@@ -245,7 +268,7 @@ func TestErrorsKeepTheirCodes(t *testing.T) {
 			p.work = func(context.Context) error { return answer }
 			require.Equal(t, want, status.Code(p.ping(t.Context())))
 		}
-		require.Equal(t, codes.Unimplemented, status.Code(p.Invoke(t.Context(), "/no/Such", &wire.Empty{}, &wire.Empty{})))
+		require.Equal(t, codes.Unimplemented, status.Code(Invoke(t.Context(), p.Client, "/no/Such", &wire.Empty{}, &wire.Empty{})))
 	})
 }
 
@@ -343,14 +366,14 @@ func TestACallThatInsistsOutlastsALostLink(t *testing.T) {
 		(*p.hangUp.Load())()
 		synctest.Wait()
 		require.Error(t, p.ping(t.Context()), "a caller with others to ask fails at once")
-		require.NoError(t, p.ping(Insist(t.Context())))
+		require.NoError(t, p.ping(insisting(t.Context())))
 
 		p.down.Store(true)
 		(*p.hangUp.Load())()
 		synctest.Wait()
 		dials := p.dials.Load()
 		for range 10 {
-			require.Error(t, p.ping(Insist(t.Context())))
+			require.Error(t, p.ping(insisting(t.Context())))
 		}
 		require.Equal(t, dials+1, p.dials.Load(), "a dial that has just failed isn't repeated")
 	})
@@ -366,7 +389,7 @@ func TestAHeldCallsCancellationWaitsForTheNextPacket(t *testing.T) {
 		}
 		callAndLeave := func(wait time.Duration) (departure time.Time) {
 			departure = time.Now().Add(wait)
-			ctx, leave := context.WithCancel(LeavingAt(t.Context(), departure))
+			ctx, leave := context.WithCancel(leavingAt(t.Context(), departure))
 			time.AfterFunc(wait+time.Millisecond, leave)
 			require.Equal(t, codes.Canceled, status.Code(p.ping(ctx)))
 			return departure

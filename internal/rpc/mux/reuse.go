@@ -16,8 +16,8 @@ const (
 	maxIdle = 16
 )
 
-// message has vtprotobuf's methods, as all of package wire does.
-type message interface {
+// Message has vtprotobuf's methods, as all of package wire does.
+type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
@@ -41,7 +41,7 @@ func (b *buffer) free() {
 }
 
 // encode leaves room for prefix bytes before the message.
-func encode(prefix int, m message) (*buffer, error) {
+func encode(prefix int, m Message) (*buffer, error) {
 	size := prefix + m.SizeVT()
 	if size > maxMessage {
 		return nil, status.Errorf(codes.ResourceExhausted, "a message of %d bytes is too large to send", size)

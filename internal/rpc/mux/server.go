@@ -149,11 +149,11 @@ func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) ou
 	if !ok {
 		return failure(id, status.Errorf(codes.Unimplemented, "there is no method %q", name))
 	}
-	response, err := m.handle(m.service, ctx, func(v any) error { return v.(message).UnmarshalVT(request) }, c.intercept)
+	response, err := m.handle(m.service, ctx, func(v any) error { return v.(Message).UnmarshalVT(request) }, c.intercept)
 	if err != nil {
 		return failure(id, err)
 	}
-	encoded, err := encode(0, response.(message))
+	encoded, err := encode(0, response.(Message))
 	if err != nil {
 		return failure(id, err)
 	}
