@@ -11,16 +11,18 @@ import (
 const (
 	// The rate is set anew after each intakeStep, from the median of the delays that were seen in it.
 	intakeStep = 100 * time.Millisecond
-	// toleratedDelay is the wait for a gateway's core from which the rate falls. A search has about ten such waits.
-	toleratedDelay = 15 * time.Millisecond
-	// In one step the rate falls by a tenth at least, and by more for a longer delay. It rises by a twentieth.
-	gentlestFall, steepestFall, rise = 0.9, 0.6, 1.05
+	// toleratedDelay is the wait for a gateway's core from which a step counts as overloaded. Short of that, it is nearly always under 10 ms.
+	toleratedDelay = 30 * time.Millisecond
+	// In one step the rate falls by a tenth at least, and by more for a longer delay.
+	gentlestFall, steepestFall = 0.9, 0.6
+	// It then rises quickly, up to safeShare of the rate that was too much, and from there slowly.
+	quickRise, slowRise, safeShare = 1.4, 1.02, 0.85
 	// leastRate is less than a gateway with one core can do in the widest cluster.
 	leastRate = 30
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
 	fewestDelays = 3
 	// The bound is lifted once it is unusedBy times what is asked for.
-	unusedBy = 8
+	unusedBy = 3
 	// While more searches wait than can begin in longestLine, each is refused after one part in impatience of its patience.
 	longestLine = 250 * time.Millisecond
 	impatience  = 5
@@ -42,6 +44,9 @@ type intake struct {
 	turns *rate.Limiter
 	// lastMedian is the delay of the step before.
 	lastMedian time.Duration
+	// tooMuch is the rate at which the latest overload began, and falling says that it still lasts.
+	tooMuch float64
+	falling bool
 
 	// These are for the step that began at since.
 	since  time.Time
@@ -80,28 +85,48 @@ func (in *intake) observe(delay time.Duration, now time.Time) {
 	median, used := in.delays[len(in.delays)/2], float64(in.begun)/lasted.Seconds()
 	in.since, in.delays, in.begun = now, in.delays[:0], 0
 
-	steps := float64(lasted) / float64(intakeStep)
-	risen := in.limit() * math.Pow(rise, steps)
-	draining := median > toleratedDelay && float64(median) < gentlestFall*float64(in.lastMedian)
-	in.lastMedian = median
-	switch {
-	case draining:
-		// The rate is low enough already. A further fall would leave the cores idle once the queue is gone.
-	case median > toleratedDelay && (in.turns != nil || used > leastRate):
-		fall := max(steepestFall, min(gentlestFall, math.Sqrt(float64(toleratedDelay)/float64(median))))
-		in.setLimit(max(leastRate, fall*min(in.limit(), used)), now)
-	case risen > unusedBy*max(used, leastRate):
-		in.turns = nil
-	default:
-		in.setLimit(risen, now)
+	if median > toleratedDelay {
+		in.fall(median, used, now)
+	} else {
+		in.rise(lasted, used, now)
 	}
+	in.lastMedian = median
+}
+
+func (in *intake) fall(delay time.Duration, used float64, now time.Time) {
+	switch {
+	case in.lastMedian <= toleratedDelay:
+		return // One such step may be a stall, or a collection of garbage.
+	case in.falling && float64(delay) < gentlestFall*float64(in.lastMedian):
+		return // The queue is draining. A further fall would leave the cores idle once it is gone.
+	case in.turns == nil && used <= leastRate:
+		return // Searches aren't what keeps the cores busy.
+	}
+	from := min(in.limit(), used)
+	if !in.falling {
+		in.falling, in.tooMuch = true, from
+	}
+	by := max(steepestFall, min(gentlestFall, math.Sqrt(float64(toleratedDelay)/float64(delay))))
+	in.setLimit(max(leastRate, by*from), now)
+}
+
+func (in *intake) rise(lasted time.Duration, used float64, now time.Time) {
+	in.falling = false
+	steps := float64(lasted) / float64(intakeStep)
+	quickly := min(in.limit()*math.Pow(quickRise, steps), safeShare*in.tooMuch)
+	risen := max(quickly, in.limit()*math.Pow(slowRise, steps))
+	if risen > unusedBy*used {
+		in.turns = nil
+		return
+	}
+	in.setLimit(risen, now)
 }
 
 // setLimit lets one step's searches begin at once.
 func (in *intake) setLimit(perSecond float64, now time.Time) {
 	burst := int(perSecond * intakeStep.Seconds())
 	if in.turns == nil {
-		in.turns = rate.NewLimiter(0, 0)
+		in.turns = rate.NewLimiter(rate.Limit(perSecond), 1)
 	}
 	in.turns.SetLimitAt(now, rate.Limit(perSecond))
 	in.turns.SetBurstAt(now, burst)
