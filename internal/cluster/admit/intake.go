@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// The rate is set anew after each intakeStep, from the median of the delays that were seen in it.
+	// toleratedDelay is the wait for a gateway's core that means overload. Until the cores are full, it is nearly always under 10 ms.
+	toleratedDelay = 40 * time.Millisecond
+	// The ceiling is set anew after each intakeStep, from the median of the delays that were seen in it.
 	intakeStep = 100 * time.Millisecond
-	// toleratedDelay is the wait for a gateway's core from which a step counts as overloaded. Short of that, it is nearly always under 10 ms.
-	toleratedDelay = 30 * time.Millisecond
-	// In one step the rate falls by a tenth at least, and by more for a longer delay.
-	gentlestFall, steepestFall = 0.9, 0.6
-	// It then rises quickly, up to safeShare of the rate that was too much, and from there slowly.
-	quickRise, slowRise, safeShare = 1.4, 1.02, 0.85
+	// It begins at firstCeiling times the rate of the step that was overloaded, so that one stall refuses nobody.
+	firstCeiling = 1.5
+	// It falls by more for a longer delay, within these bounds.
+	gentlestFall, steepestFall, rise = 0.95, 0.85, 1.03
 	// leastRate is less than a gateway with one core can do in the widest cluster.
 	leastRate = 30
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
@@ -34,19 +34,18 @@ const (
 // then makes all of its calls and times out, and none is answered. So the intake watches that queue. While it is long, the rate
 // falls to what the gateways can do, and the rest is refused before it has cost anything. Queue.next says who gets the turns.
 //
+// The rate answers each new delay at once: twice the tolerated delay halves it. The ceiling from which it
+// falls moves slowly. A rate that only fell step by step would go on falling while the queue drains, and then leave the cores idle.
+//
 // It bounds a rate, and not the searches in flight, and it follows the wait for a gateway's core, and not the searches'
 // times. Either of the others would let a shard's work on code that a caller can't read decide that caller's 429.
 // They would also take a slow network or a paused pair of twins for load.
 type intake struct {
 	// delay is nil for a queue that has no such bound.
 	delay func() time.Duration
-	// turns is nil while there is no overload.
-	turns *rate.Limiter
-	// lastMedian is the delay of the step before.
-	lastMedian time.Duration
-	// tooMuch is the rate at which the latest overload began, and falling says that it still lasts.
-	tooMuch float64
-	falling bool
+	// turns is nil while there is no overload. Otherwise its rate is the ceiling, or less while the delay is long.
+	turns   *rate.Limiter
+	ceiling float64
 
 	// These are for the step that began at since.
 	since  time.Time
@@ -77,59 +76,38 @@ func (in *intake) limit() float64 {
 // observe takes the delay that a search has found on its arrival.
 func (in *intake) observe(delay time.Duration, now time.Time) {
 	in.delays = append(in.delays, delay)
-	lasted := now.Sub(in.since)
-	if lasted < intakeStep || len(in.delays) < fewestDelays {
-		return
+	if now.Sub(in.since) >= intakeStep && len(in.delays) >= fewestDelays {
+		in.endStep(now)
 	}
-	slices.Sort(in.delays)
-	median, used := in.delays[len(in.delays)/2], float64(in.begun)/lasted.Seconds()
-	in.since, in.delays, in.begun = now, in.delays[:0], 0
-
-	if median > toleratedDelay {
-		in.fall(median, used, now)
-	} else {
-		in.rise(lasted, used, now)
-	}
-	in.lastMedian = median
-}
-
-func (in *intake) fall(delay time.Duration, used float64, now time.Time) {
-	switch {
-	case in.lastMedian <= toleratedDelay:
-		return // One such step may be a stall, or a collection of garbage.
-	case in.falling && float64(delay) < gentlestFall*float64(in.lastMedian):
-		return // The queue is draining. A further fall would leave the cores idle once it is gone.
-	case in.turns == nil && used <= leastRate:
-		return // Searches aren't what keeps the cores busy.
-	}
-	from := min(in.limit(), used)
-	if !in.falling {
-		in.falling, in.tooMuch = true, from
-	}
-	by := max(steepestFall, min(gentlestFall, math.Sqrt(float64(toleratedDelay)/float64(delay))))
-	in.setLimit(max(leastRate, by*from), now)
-}
-
-func (in *intake) rise(lasted time.Duration, used float64, now time.Time) {
-	in.falling = false
-	steps := float64(lasted) / float64(intakeStep)
-	quickly := min(in.limit()*math.Pow(quickRise, steps), safeShare*in.tooMuch)
-	risen := max(quickly, in.limit()*math.Pow(slowRise, steps))
-	if risen > unusedBy*used {
-		in.turns = nil
-		return
-	}
-	in.setLimit(risen, now)
-}
-
-// setLimit lets one step's searches begin at once.
-func (in *intake) setLimit(perSecond float64, now time.Time) {
-	burst := int(perSecond * intakeStep.Seconds())
 	if in.turns == nil {
-		in.turns = rate.NewLimiter(rate.Limit(perSecond), 1)
+		return
 	}
+	perSecond := max(leastRate, in.ceiling*float64(toleratedDelay)/float64(max(toleratedDelay, delay)))
 	in.turns.SetLimitAt(now, rate.Limit(perSecond))
-	in.turns.SetBurstAt(now, burst)
+	in.turns.SetBurstAt(now, fewestDelays+int(perSecond*toleratedDelay.Seconds()))
+}
+
+func (in *intake) endStep(now time.Time) {
+	slices.Sort(in.delays)
+	lasted := now.Sub(in.since)
+	median := in.delays[len(in.delays)/2]
+	asked, used := float64(len(in.delays))/lasted.Seconds(), float64(in.begun)/lasted.Seconds()
+	in.since, in.delays, in.begun = now, in.delays[:0], 0
+	overloaded := median > toleratedDelay
+	switch {
+	case in.turns == nil && overloaded && used > leastRate:
+		in.ceiling = firstCeiling * used
+		in.turns = rate.NewLimiter(rate.Limit(in.ceiling), fewestDelays)
+	case in.turns == nil:
+	case overloaded:
+		fall := max(steepestFall, min(gentlestFall, math.Cbrt(float64(toleratedDelay)/float64(median))))
+		in.ceiling = max(leastRate, fall*in.ceiling)
+	default:
+		in.ceiling *= math.Pow(rise, float64(lasted)/float64(intakeStep))
+		if in.ceiling > unusedBy*asked {
+			in.turns = nil
+		}
+	}
 }
 
 // shed refuses the searches that have waited longest for a turn, if too many wait. Their clients can then soon try again, or elsewhere.
