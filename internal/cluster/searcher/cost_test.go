@@ -382,8 +382,7 @@ func TestTheClockGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
 }
 
 func TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
-	knownbug.Expect(t, "on cores too busy for a large enough sample, an affordable page whose only matches rank late is refused")
-	for _, slowness := range []time.Duration{16, 32} {
+	for _, slowness := range []time.Duration{16, 32, 64, 100} {
 		var err error
 		synctest.Test(t, func(t *testing.T) { _, err = withLateHits(50, slowness).ask(t) })
 		require.NoError(t, err, "at a %dth of the speed", slowness)
@@ -391,7 +390,6 @@ func TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testi
 }
 
 func TestTheClockGetsNoSmallPageRefusedWhoseOnlyHitsRankLate(t *testing.T) {
-	knownbug.Expect(t, "on overloaded cores, an affordable page of a few files whose only matches rank late is refused")
 	var err error
 	synctest.Test(t, func(t *testing.T) { _, err = withLateHits(1, 10).askFor(t, 1) })
 	require.NoError(t, err)

@@ -23,10 +23,8 @@ const (
 	mostExtrapolation = 256
 	// briefRound is how long a brief round takes on the caller's share of the cores.
 	briefRound = 25 * time.Millisecond
-	// overtime is enough for a trial on the caller's share of the cores. It is for a scan of overtimeFrom times the limit.
-	overtime, overtimeFrom = 90 * time.Millisecond, 8
-	// probeTime is for the last round before a refusal at the deadline. It is the time that was kept for lines.
-	probeTime      = wrapUp
+	// An estimate of farOver times the limit needs no trial. A silent shard may have left no time for one.
+	farOver        = 8
 	defaultTimeout = time.Second
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
@@ -90,14 +88,17 @@ type judgement struct {
 	last  cost.Progress
 	// uncharged is the work of the last round that wasn't charged, if that was more than a brief round has.
 	uncharged time.Duration
-	// hadOvertime says that the search has been given overtime.
-	hadOvertime bool
+	// stoppedScans counts the scans that a budget ended in the last round. Each goes on with a budget of its own.
+	stoppedScans int
+	probed       finding
+	// probeWork is the charged work of its probes, which bring the page no nearer.
+	probeWork time.Duration
 }
 
 // progress sums up the search after a round.
 func (p *page) progress(found *fanout.Found) cost.Progress {
 	now := cost.Progress{
-		Spent: cost.Charged(&p.work), Remaining: microseconds(found.Work.GetRemainingUs()), Doubtful: microseconds(found.Work.GetDoubtfulUs()),
+		Spent: cost.Charged(&p.work) - p.probeWork, Remaining: microseconds(found.Work.GetRemainingUs()), Doubtful: microseconds(found.Work.GetDoubtfulUs()),
 		Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
 	}
 	for _, s := range p.scans {
@@ -117,8 +118,11 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 		now.Remaining, now.Doubtful = earlier, min(earlier, p.last.Doubtful)
 	}
 	p.marks, p.last = append(p.marks, cost.Mark{Spent: now.Spent, Hits: now.Hits}), now
-	p.uncharged = 0
+	p.uncharged, p.stoppedScans = 0, 0
 	for _, scan := range found.Scans {
+		if scan.OutOfBudget {
+			p.stoppedScans++
+		}
 		if spent := time.Duration(scan.Work.GetIndexNs()); spent > cost.Brief(len(scan.Answered)) {
 			p.uncharged += spent
 		}
@@ -141,12 +145,7 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 	if tooBroad {
 		return p.errTooBroad(progress)
 	}
-	// If a silent shard has taken all the time, the others get a little of what was kept for lines, of which there will be few.
-	needsTrial := progress.SeemsHopeless(overtimeFrom*limit) && !progress.IsHopeless(limit)
-	if p.late() && needsTrial && !p.hadOvertime && !p.gaps.missing.IsEmpty() && p.timeout >= defaultTimeout {
-		p.hadOvertime = true
-		p.deadline = p.deadline.Add(overtime - p.timeToWork())
-	}
+	p.probeEarly(progress, limit)
 	// Each round may repeat the work that isn't charged, so there must be few.
 	budget = max(budget, p.uncharged)
 	p.shardBudget = max(0, budget/time.Duration(max(1, shards)))
@@ -160,47 +159,16 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 
 // refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
 func (p *page) refuseIfHopeless(err error) error {
-	cutShort := errors.Is(err, admit.ErrOverloaded) || err == nil && p.gaps.outOfBudget
-	if cutShort && p.last.IsHopeless(p.affordable()) && p.hitsAreRare() {
+	outOfTime := err == nil && p.gaps.outOfBudget
+	if !outOfTime && !errors.Is(err, admit.ErrOverloaded) {
+		return err
+	}
+	limit := p.affordable()
+	plainlyHopeless := outOfTime && p.timeout >= defaultTimeout && p.last.SeemsHopeless(farOver*limit)
+	if (plainlyHopeless || p.last.IsHopeless(limit)) && p.hitsAreRare() {
 		return p.errTooBroad(p.last)
 	}
 	return err
-}
-
-// hitsAreRare reports whether a sample has no hit, of the files that the search would have read before a refusal if it had had the time.
-// The files that it did read are no such sample: the hits may begin just after them.
-func (p *page) hitsAreRare() bool {
-	stopped := slices.DeleteFunc(p.unfinished(), func(s *shardScan) bool { return !s.stopped })
-	if len(stopped) == 0 {
-		return false
-	}
-	probed, work := stopped[:min(len(stopped), sampleShards)], p.probeWork()
-	if p.reserve(admit.Need{Work: work}) != nil {
-		return false
-	}
-	unread := float64(p.last.Proof(p.affordable())-p.last.Spent) * float64(len(probed)) / float64(len(stopped))
-	req := p.request(probed)
-	req.Limit, req.Rate = 1, float64(work)/max(unread, float64(work))
-	req.BudgetUs, req.BudgetMs = uint64(work.Microseconds())/uint64(countKeys(probed))+1, budgetMS(probeTime)
-	found, _, _ := p.scan(p.driver, inSample, req) // Those that have answered are a sample too.
-	hasHit := func(scan *wire.SearchResponse) bool { return len(scan.Hits) > 0 }
-	return cost.Charged(found.Work) >= cost.Allowance/2 && !slices.ContainsFunc(found.Scans, hasHit)
-}
-
-// countKeys counts the keys that some shards have reached. Those that one scan took share a key, and go on as one scan, with one budget.
-func countKeys(scans []*shardScan) int {
-	keys := map[string]bool{}
-	for _, s := range scans {
-		keys[string(s.after)] = true
-	}
-	return len(keys)
-}
-
-// probeWork returns what the shards are likely to do in half of probeTime, at their speed so far, and at most a brief round's.
-func (p *page) probeWork() time.Duration {
-	cores := float64(p.last.Spent) / float64(max(1, time.Since(p.began)))
-	likely := time.Duration(cores * float64(probeTime/2))
-	return max(cost.Allowance, min(likely, cost.Limit(p.Queue.Cores(), len(p.shards), briefRound)))
 }
 
 // needFor returns what a round reserves in the queue. A brief one stays in the
