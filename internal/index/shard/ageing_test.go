@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
@@ -50,4 +51,22 @@ func TestDeadFilesAddNoWorkToASearch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargeRepositoryThatIsMadePublicAddsLittleWorkToAPage(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(100, "alpha one"))
+	w.setWord(2, access.Private(othersList))
+	w.push(2, numbered(5000, "alpha two"))
+	w.settle(w.shards[0])
+	w.setWord(2, access.Public(2, 50_000))
+	require.Equal(t, 5000, w.shards[0].current.contents[0].promoted.Count())
+	promoted := w.totalWork(w.now("alpha"), scan.Run{})["a search"]
+	page := all(w.now("alpha"))
+	page.Limit, page.Inline = 20, 20
+	w.check(page, scan.Run{})
+
+	w.expire()
+	w.settle(w.shards[0])
+	require.Less(t, promoted, 2*w.totalWork(w.now("alpha"), scan.Run{})["a search"])
 }

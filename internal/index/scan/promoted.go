@@ -1,0 +1,43 @@
+package scan
+
+import (
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// promotedSource is a contentSource's candidates among the docs that were promoted to one tier.
+//
+// A repository that is made public, or gains stars, promotes all its docs until their segment is merged. So they may be
+// many, and are read as any source is: intersected with the lists, and only as far as the page needs.
+type promotedSource struct {
+	*contentSource
+	tier     uint8
+	promoted locations.List
+}
+
+func (r *request) newPromotedSource(all *contentSource, tier uint8) promotedSource {
+	promoted := all.Promoted[tier]
+	docs := func(c *cursors) segment.Iterator {
+		candidates := all.docs(c)
+		if candidates == nil {
+			candidates = seenDocs{c.segment}
+		}
+		return segment.And(new(promoted), candidates)
+	}
+	return promotedSource{r.newContentSource(all.index, docs), tier, promoted}
+}
+
+func (s promotedSource) appendPartitions(dst []partition, _ bool) []partition {
+	for _, t := range s.Tiers() {
+		if own := s.promoted.Within(t.First, t.End); len(own) > 0 {
+			dst = append(dst, partition{own[0], own[len(own)-1] + 1, s.tier})
+		}
+	}
+	return dst
+}
+
+// seenDocs is a segment.Iterator over all docs in a view's sight.
+type seenDocs struct{ view *segment.Segment }
+
+func (d seenDocs) Seek(doc uint32) uint32 { return d.view.NextSeen(doc) }
+func (d seenDocs) Estimate() int          { return d.view.Seen() }
