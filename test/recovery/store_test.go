@@ -165,3 +165,32 @@ func TestAClusterThatRunsAdoptsNoStore(t *testing.T) {
 	require.Contains(t, output.Stderr, "in use by another spur process")
 	require.NoDirExists(t, other)
 }
+
+func TestACopyWithAFileThatIsCutShortIsRefusedAndTheOriginalStillServes(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, slices.Concat(small, churning)...)
+	store, original := filepath.Join(c.Dir, "objects"), filepath.Join(t.TempDir(), "original")
+	push(t, c.Admin, "o/checkpointed", "one")
+	awaitCollected(t, archived(t, store)[0])
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	c.Start()
+	push(t, c.Admin, "o/a", "one")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	require.NoError(t, os.Rename(store, original))
+	for _, kind := range []string{"part*", "tree", "bundle"} {
+		harness.ReplaceDir(t, store, original)
+		succeed(t, "adopt-store", "--data", c.Dir)
+		for _, path := range glob(t, store, "??", "*."+kind+".*") {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.NoError(t, os.Truncate(path, info.Size()-1))
+		}
+		require.Contains(t, fail(t, "adopt-store", "--data", c.Dir), "lacks the end of", kind)
+	}
+	require.Contains(t, refusal(t, c.Dir), "lacks the end of")
+
+	require.NoError(t, os.RemoveAll(store))
+	require.NoError(t, os.Rename(original, store))
+	c.Start()
+	push(t, c.Admin, "o/a", "two")
+}

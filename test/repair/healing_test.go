@@ -116,3 +116,21 @@ func TestADamagedRepositorysGoodFilesOutliveTheLossOfTheirLocations(t *testing.T
 	c.restart(harness.Gateway) // By now it tries only rarely.
 	c.awaitFiles(w)
 }
+
+func TestABackupTakesASegmentThatHasReturnedAndIsYetToHeal(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	bringBack := c.hide(c.copies(c.firstShardFiles(".seg")...)...)
+	c.setFlags(often)
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w, "o/both", "o/first")
+	c.passFloor()
+	c.Members(harness.Shard)[0].Pause()
+
+	bringBack()
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.succeed("backup", "--to", backup)
+	c.restore(backup)
+	c.requireHealed(w)
+}

@@ -126,6 +126,9 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 		if err != nil {
 			return err
 		}
+		if err := c.copyKeptFiles(ctx, v); err != nil {
+			return err
+		}
 		return c.forgive(ctx, v)
 	})
 	return own, err
@@ -270,6 +273,21 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	}
 	err = copies.Wait()
 	return own, err
+}
+
+// copyKeptFiles copies the segments that may yet heal a repository, as far as the source gives them. Some are known to be lost.
+func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
+	for shard := range v.Meta().Cluster.Live().All() {
+		for _, file := range v.KeptFiles(shard) {
+			if wire.ListsFile(v.Checkpoints(&shard), file.ID()) {
+				continue
+			}
+			if err := c.copyFile(ctx, file); err != nil && !c.isObjectsFault(ctx, err) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // noteUnstored has a backup go on to a later state if a shard has content that this one's objects may lack, as just after a refill.

@@ -30,6 +30,9 @@ func Check(data []byte, salt frame.Salt) (bad []uint32, err error) {
 	return nil, nil
 }
 
+// HasAllSlices reports whether a bundle is as long as its table says.
+func HasAllSlices(data []byte) bool { return tableLength(data) > 0 }
+
 // tableLength finds the row at which the table and its slices make up all of data. It returns 0 if there is none.
 func tableLength(data []byte) int {
 	r := frame.Reader{Rest: data}

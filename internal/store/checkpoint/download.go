@@ -158,12 +158,17 @@ func (f fetcher) fill(ctx context.Context, file *wire.CheckpointFile, target *os
 	return group.Wait()
 }
 
+// PartLength returns the length of the object that holds part i of a file.
+func PartLength(file *wire.CheckpointFile, i int) uint64 {
+	return min(partSize, file.Size-uint64(i)*partSize)
+}
+
 func readPart(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, i int) ([]byte, error) {
 	part, err := objstore.Read(ctx, store, file.Parts[i], 0, -1)
 	if objstore.IsDamage(err) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	if err == nil && uint64(len(part)) != min(partSize, file.Size-uint64(i)*partSize) {
+	if err == nil && uint64(len(part)) != PartLength(file, i) {
 		return nil, fmt.Errorf("%w: %s has the wrong size", ErrDamaged, file.Parts[i])
 	}
 	if IsInverted(file) {

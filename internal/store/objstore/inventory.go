@@ -9,7 +9,11 @@ import (
 
 // Inventory is what one full listing of a store has shown. It keeps hashes, since there may be 100 million names.
 // The zero Inventory is that of an empty store.
-type Inventory struct{ sorted []nameHash }
+type Inventory struct {
+	sorted []nameHash
+	// folder is the store, if that is a folder.
+	folder *dirStore
+}
 
 type nameHash [16]byte
 
@@ -28,7 +32,17 @@ func TakeInventory(ctx context.Context, store Store) (Inventory, error) {
 		return nil
 	})
 	slices.SortFunc(hashes, nameHash.compare)
-	return Inventory{hashes}, err
+	folder, _ := store.(*dirStore)
+	return Inventory{hashes, folder}, err
+}
+
+// Path returns the file that holds an object, or "" if the store is no folder. A bucket lists an object only
+// once it has all of it. But a copy of a folder that was interrupted, or that filled its disk, has files that are cut short.
+func (i Inventory) Path(name string) string {
+	if i.folder == nil {
+		return ""
+	}
+	return i.folder.path(name)
 }
 
 // Has reports whether the listing showed an object.

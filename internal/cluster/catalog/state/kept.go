@@ -105,6 +105,11 @@ func (v *View) IsOnlyKeptForRefill(object string) bool {
 	return !heldForShards && v.held(object)
 }
 
+// KeptFiles returns the files of a shard's earlier checkpoints that may yet heal a repository.
+func (v *View) KeptFiles(shard uint32) []*wire.CheckpointFile {
+	return v.checkpointsRow(&shard).KeptFiles
+}
+
 // keepFiles holds the earlier files that a shard's new checkpoint asks for, lets go of the other kept ones, and returns the first.
 func (t *txn) keepFiles(c *wire.CommitCheckpoint) (kept []*wire.CheckpointFile) {
 	before := t.checkpointsRow(c.Shard)

@@ -2,12 +2,15 @@ package state
 
 import (
 	"fmt"
-	"slices"
+	"os"
 	"strings"
 
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // namedInLack keeps a message to a few lines.
@@ -51,7 +54,15 @@ func (v *View) LackOf(store objstore.Inventory, own archive.Listing) (lack Lack)
 	const page = 1000
 	for held := v.HeldObjects("", page); len(held) > 0; held = v.HeldObjects(held[len(held)-1], page) {
 		for _, object := range held {
-			if !store.Has(object) && (named[object] || v.isInUse(object)) {
+			length, isNamed := named[object]
+			path := store.Path(object)
+			isCut := path != "" && store.Has(object) && v.isCutShort(object, path, length)
+			switch {
+			case store.Has(object) && !isCut:
+			case !isNamed && !v.isInUse(object):
+			case isCut:
+				lack.Add("the end of " + object)
+			default:
 				lack.Add(object)
 			}
 		}
@@ -59,26 +70,50 @@ func (v *View) LackOf(store objstore.Inventory, own archive.Listing) (lack Lack)
 	return lack
 }
 
-// partsAndPendingTrees returns the objects of the kept checkpoints, and of the trees that are yet to be published.
-func (v *View) partsAndPendingTrees() map[string]bool {
-	objects := map[string]bool{}
-	kept := slices.Clone(v.Checkpoints(nil))
-	for shard := range v.meta.Cluster.Live().All() {
-		kept = append(kept, v.Checkpoints(&shard)...)
-	}
-	for _, saved := range kept {
-		for part := range saved.Parts() {
-			objects[part] = true
+// partsAndPendingTrees returns the objects of the kept checkpoints and files, and of the trees that are yet to be published, with their lengths.
+func (v *View) partsAndPendingTrees() map[string]uint64 {
+	lengths := map[string]uint64{}
+	addRow := func(row *wire.Checkpoints) {
+		files := row.KeptFiles
+		for _, saved := range row.List {
+			files = append(files, saved.Files...)
 		}
+		for _, file := range files {
+			for i, part := range file.Parts {
+				lengths[part] = checkpoint.PartLength(file, i)
+			}
+		}
+	}
+	addRow(v.checkpointsRow(nil))
+	for shard := range v.meta.Cluster.Live().All() {
+		addRow(v.checkpointsRow(&shard))
 	}
 	for _, queue := range v.Pending() {
 		for _, push := range queue {
 			for _, run := range push.Commit.Tree {
-				objects[run.Object] = true
+				lengths[run.Object] = max(lengths[run.Object], run.Offset+run.Length)
 			}
 		}
 	}
-	return objects
+	return lengths
+}
+
+// isCutShort reports whether the file at path ends before all that is needed of an object, which is at least length bytes.
+// A file that can't be looked at proves nothing, and so counts too.
+func (v *View) isCutShort(object, path string, length uint64) bool {
+	switch _, kind, _, _ := objstore.ParseName(object); kind {
+	case "bundle": // Its hold has no length.
+		data, err := os.ReadFile(path)
+		return err != nil || !bundle.HasAllSlices(data)
+	case tree.Kind:
+		for _, runs := range v.RunsIn(object) {
+			for _, run := range runs {
+				length = max(length, run.Offset+run.Length)
+			}
+		}
+	}
+	info, err := os.Stat(path)
+	return err != nil || uint64(info.Size()) < length
 }
 
 // isInUse judges any other object that is held. A tree or a checkpoint that was replaced stays held for a
