@@ -57,7 +57,10 @@ func isOwnRepo(path string) bool { return isRepo(path) && !isLinked(path) }
 
 // innerRepos returns the repositories inside a work tree that git doesn't ignore, by their paths from there.
 func innerRepos(ctx context.Context, workTree string) []string {
-	return slices.Concat(untrackedRepos(ctx, workTree), trackedRepos(ctx, workTree))
+	tracked := make(chan []string)
+	go func() { tracked <- trackedRepos(ctx, workTree) }()
+	others := untrackedRepos(ctx, workTree)
+	return append(others, <-tracked...)
 }
 
 // trackedRepos returns those that the index has a commit for. `git add -A` puts any nested one there, as if it were a submodule.

@@ -52,17 +52,24 @@ func (t target) clone() clone {
 	}}
 }
 
-// update makes the clone's branch the remote's default one. If the remote
+// update makes the clone's branch the remote's default one, and returns its commit. If the remote
 // doesn't answer, the clone stays as it is.
-func (c clone) update(ctx context.Context) (git.Branch, error) {
+func (c clone) update(ctx context.Context) (_ git.Branch, head string, _ error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return git.Branch{}, err
+		return git.Branch{}, "", err
 	}
 	theirs, commit, err := c.remoteHead(ctx)
 	if err != nil {
-		return git.Branch{}, err
+		return git.Branch{}, "", err
 	}
-	return theirs, c.moveTo(ctx, refToFetch(theirs), commit)
+	if local, err := c.Head(ctx); err == nil && local == commit {
+		return theirs, commit, nil
+	}
+	if err := c.moveTo(ctx, refToFetch(theirs), commit); err != nil {
+		return git.Branch{}, "", err
+	}
+	head, err = c.Head(ctx) // The remote may have moved on since it was listed.
+	return theirs, head, err
 }
 
 // refToFetch is HEAD wherever that names a commit, since a host may hide the branch behind it.
@@ -74,9 +81,6 @@ func refToFetch(theirs git.Branch) string {
 }
 
 func (c clone) moveTo(ctx context.Context, ref, commit string) error {
-	if local, err := c.Head(ctx); err == nil && local == commit {
-		return nil
-	}
 	if _, ok := git.Find(c.Dir); ok && commit != "" && c.fetch(ctx, ref, depthOf(depth)) == nil {
 		return nil
 	}

@@ -216,26 +216,31 @@ func (s *step) lookAgain(ctx context.Context) error {
 }
 
 func (s *step) fetch(ctx context.Context) fetched {
-	t := s.target
-	if t.path == "" {
-		if err := s.limits.Await(ctx, t.remote.address()); err != nil {
-			return fetched{err: err}
-		}
-		theirs, err := t.clone().update(ctx)
-		if err != nil && t.listed != nil {
-			err = t.listed.org.Advise(err, answerIn(err).Status)
-		}
-		if err != nil {
-			return fetched{err: err}
-		}
-		s.branch = &theirs
+	if s.target.path == "" {
+		return s.fetchRemote(ctx)
 	}
-	local, isGit := git.Find(t.latest())
+	local, isGit := git.Find(s.target.path)
 	if !isGit {
-		return fetched{err: fmt.Errorf("%s is no longer a git repository", t.latest())}
+		return fetched{err: fmt.Errorf("%s is no longer a git repository", s.target.path)}
 	}
 	head, err := local.Head(ctx)
 	return fetched{head, err}
+}
+
+func (s *step) fetchRemote(ctx context.Context) fetched {
+	t := s.target
+	if err := s.limits.Await(ctx, t.remote.address()); err != nil {
+		return fetched{err: err}
+	}
+	theirs, head, err := t.clone().update(ctx)
+	if err != nil && t.listed != nil {
+		err = t.listed.org.Advise(err, answerIn(err).Status)
+	}
+	if err != nil {
+		return fetched{err: err}
+	}
+	s.branch = &theirs
+	return fetched{head: head}
 }
 
 // answerIn returns what an HTTP host said, if that is the cause of an error.
