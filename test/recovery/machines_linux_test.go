@@ -65,12 +65,12 @@ func (s *site) crash() {
 	}
 }
 
-// awaitLog waits for words in a process's log, during which the site must not be ready.
-func (s *site) awaitLog(host, process, words string) {
+// awaitLog waits for words in the log of a host's catalog, during which the site must not be ready.
+func (s *site) awaitLog(host, words string) {
 	s.t.Helper()
-	harness.Eventually(s.t, process+" to say "+words, func(ctx context.Context) error {
+	harness.Eventually(s.t, "the catalog to say "+words, func(ctx context.Context) error {
 		require.Error(s.t, s.admin.Ready(ctx), "the cluster has started")
-		log, err := os.ReadFile(filepath.Join(s.Dir, host, "logs", process+".log"))
+		log, err := os.ReadFile(filepath.Join(s.Dir, host, "logs", "catalog.log"))
 		if !strings.Contains(string(log), words) {
 			return errors.Join(err, errors.New("it hasn't"))
 		}
@@ -91,7 +91,7 @@ func TestThreeMachinesRecoverWithTheBestOfTheirDisks(t *testing.T) {
 	lose(t, s.Dir, "*/etcd-*", s.hosts[0]+"/catalog", s.hosts[2]+"/catalog")
 
 	s.spawn(s.hosts...)
-	s.awaitLog(s.hosts[0], "catalog", "spur recover")
+	s.awaitLog(s.hosts[0], "spur recover")
 	s.crash()
 	var said string
 	for _, host := range s.hosts {
@@ -114,7 +114,7 @@ func TestAMachineWaitsForItsStoreToBeMounted(t *testing.T) {
 
 	// Only the store can show that the folder isn't an old copy.
 	s.spawn(s.hosts...)
-	s.awaitLog(s.hosts[0], "catalog", "can't compare the log with the object store")
+	s.awaitLog(s.hosts[0], "can't compare the log with the object store")
 	harness.Eventually(t, "the gateway to refuse a search", func(ctx context.Context) error {
 		_, err := s.admin.Search(ctx, contract.Search{Query: "needle"})
 		require.Error(t, err)
@@ -191,7 +191,7 @@ func TestARecoveredMachineBeginsNoNewClusterWhileItsStoreIsNotMounted(t *testing
 	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
 
 	s.spawn(s.hosts...)
-	s.awaitLog(s.hosts[0], "catalog", "lacks what `spur recover` left there")
+	s.awaitLog(s.hosts[0], "lacks what `spur recover` left there")
 	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
 	requireSees(t, s.admin, "o/a@one")
 }
@@ -220,7 +220,7 @@ func TestABackupOfOneMachineIsRestoredOntoThree(t *testing.T) {
 	succeed(t, "recover", "--data", filepath.Join(s.Dir, s.hosts[0]), "--store", s.store, "--from", backup, "--accept-loss")
 	s.shards, s.minNodes = "24", "3"
 	s.spawn(s.hosts...)
-	s.awaitLog(s.hosts[0], "catalog", "--shards 3 --replicas 1")
+	s.awaitLog(s.hosts[0], "--shards 3 --replicas 1")
 	s.crash()
 
 	s.shards = "3"
