@@ -237,7 +237,11 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 func (h *folderHistory) hasCloneWith(old, pushed string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool {
 		repo, isRepo := git.Find(h.root.Join(folder))
-		return isRepo && repo.HasCommit(h.t.Context(), old) && repo.HasCommit(h.t.Context(), pushed)
+		has := func(commit string) bool {
+			_, err := repo.Run(h.t.Context(), "cat-file", "-e", commit+"^{commit}")
+			return err == nil
+		}
+		return isRepo && has(old) && has(pushed)
 	})
 }
 

@@ -103,19 +103,21 @@ func (c *Command) text() (string, error) {
 	return strings.TrimSuffix(string(out), "\n"), c.explain(err)
 }
 
-// HasCommit reports whether the repository holds a commit. Any string may be asked about.
-func (r Repo) HasCommit(ctx context.Context, commit string) bool {
+// Holds reports whether a commit is, or has been, the repository's own. Any string may be asked about.
+func (r Repo) Holds(ctx context.Context, commit string) bool {
 	if !IsID(commit) {
 		return false
 	}
-	_, err := r.Run(ctx, "cat-file", "-e", commit+"^{commit}")
-	return err == nil
-}
-
-// BorrowsObjects reports a repository that also reads the objects of others, or that can't be shown not to.
-func (r Repo) BorrowsObjects(ctx context.Context) bool {
-	alternates, err := r.Run(ctx, "rev-parse", "--git-path", "objects/info/alternates")
-	return err != nil || exists(alternates)
+	alternates, err := r.Run(ctx, "rev-parse", "--git-path", "objects/info/alternates", "--verify", commit+"^{commit}")
+	if err != nil {
+		return false
+	}
+	if !exists(strings.TrimSuffix(alternates, "\n"+commit)) {
+		return true
+	}
+	// A clone that was made with --reference finds the commits of every project in that cache.
+	head, err := r.Head(ctx)
+	return err == nil && r.SharesHistory(ctx, commit, head)
 }
 
 // IsShallow reports a repository that lacks the start of its history.

@@ -32,12 +32,7 @@ func (p *pusher) isGuess(ctx context.Context, repo *api.Repo, commit string) boo
 		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
 		return !p.options.publishes() && !p.options.CreatePublic
 	}
-	local, isGit := p.source.tree.(gitTree)
-	if !isGit || !local.repo.HasCommit(ctx, LastCommit(repo)) {
-		return true
-	}
-	// A clone that was made with --reference finds the commits of every project in that cache.
-	return local.repo.BorrowsObjects(ctx) && !local.repo.SharesHistory(ctx, LastCommit(repo), commit)
+	return !p.source.IsGit() || !HoldsAt(p.source.Path)(ctx, p.client, repo)
 }
 
 // errGuess is the refusal of a guess, in the words of the command line.

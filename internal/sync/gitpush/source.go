@@ -62,7 +62,7 @@ func Open(path string) (*Source, error) {
 func HoldsAt(path string) Witness {
 	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
 		if repo, isGit := git.Find(path); isGit {
-			return repo.HasCommit(ctx, LastCommit(pushed))
+			return repo.Holds(ctx, LastCommit(pushed))
 		}
 		return isOfFolder(pushed)
 	}

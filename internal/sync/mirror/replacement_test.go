@@ -50,6 +50,19 @@ func eachWay(t *testing.T, test func(*testing.T, *world, pushtest.Dir)) {
 	}
 }
 
+func TestAFolderThatOnlyBorrowsTheIndexedCommitGetsNoReaders(t *testing.T) {
+	w, other := newWorld(t), pushtest.Init(t, t.TempDir())
+	other.Commit(files{"a": "secret"})
+	repo, cache := w.repo("o/r", files{"a": "1"}), filepath.Join(t.TempDir(), "cache")
+	w.config.Sources = []string{w.host.Path}
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, cache))
+	other.Git("clone", "--reference", cache, "file://"+other.Path, repo.Path)
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
 func TestAnotherRepositoryAtAnOldPathGetsNoReaders(t *testing.T) {
 	for name, c := range map[string]struct {
 		before func(*world)
