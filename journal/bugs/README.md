@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)
 - [A mirror that couldn't reach its source said "up to date"](../stale-mirrors.md)
 - [One source's trouble stopped the others](one-source-stops-the-others.md)
 - [A mirror over ssh stayed public when its host closed it](ssh-mirror-stays-public.md)

@@ -51,6 +51,12 @@ func (h *host) setHealth(now health) {
 	}
 }
 
+func (h *host) isQuick() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.health == quick
+}
+
 func (h *host) answeredSince(t time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -152,7 +152,7 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 	return value, verdict(failures)
 }
 
-// mayHedge needs no budget if the first host has answered nobody while the second has. The
+// mayHedge needs no budget if the first host has answered nobody while the second has, and in time. The
 // store as a whole is then not overloaded, and the first attempt probably costs it nothing.
 func (r *round[T]) mayHedge() bool {
 	if r.running.Load() >= maxParallel || r.punctual.Load() > 0 {
@@ -161,7 +161,7 @@ func (r *round[T]) mayHedge() bool {
 	// Later on, answers that are all slow would trickle in and look the same.
 	justLate := !r.wasLate
 	r.wasLate = true
-	onlyFirstIsSilent := justLate && !r.ordered[0].answeredSince(r.began) && r.ordered[1].answeredSince(r.began)
+	onlyFirstIsSilent := justLate && !r.ordered[0].answeredSince(r.began) && r.ordered[1].answeredSince(r.began) && r.ordered[1].isQuick()
 	return onlyFirstIsSilent || r.budget.Spend(savedHedges) || r.free.Allow()
 }
 
