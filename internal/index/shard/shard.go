@@ -161,7 +161,7 @@ func (s *Shard) snapshot() (snapshot, error) {
 }
 
 // Snapshot implements scan.Replica.
-func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
+func (s *Shard) Snapshot(*wire.View) (scan.Snapshot, error) {
 	s.searched.Store(true)
 	snap, err := s.snapshot()
 	if err != nil {
