@@ -100,6 +100,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
 | [web-page](web-page.md) | How the page shows others' code with no build step |
 | [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
+| [one-principal](one-principal.md) | Why a gateway resolves a caller once, and remembers only whose a token is |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |

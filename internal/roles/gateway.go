@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/feeder"
@@ -40,7 +41,7 @@ type gatewayFlags struct {
 	http, adminTokenFile string
 	catalogs             addresses
 	certFile, keyFile    string
-	jwt                  gateway.JWTConfig
+	jwt                  auth.JWTConfig
 	stopNotice           time.Duration
 	trustedProxies       string
 	publicURL            string
@@ -96,7 +97,7 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
 	cfg := gateway.Config{Queue: admit.New(), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
-	cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile)
+	cfg.Admin, err = auth.LoadAdminTokens(f.adminTokenFile)
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		return err
 	}
 	if f.jwt.KeysURL != "" {
-		cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwt, p.Log)
+		cfg.JWT, err = auth.NewJWTVerifier(ctx, f.jwt, p.Log)
 		if err != nil {
 			return err
 		}

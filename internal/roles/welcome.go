@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cli/local"
-	"github.com/spur-search/spur/internal/cluster/gateway"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -76,7 +76,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 func (u *up) printLink(cluster local.Cluster) {
 	link := cluster.URL + "/"
 	if token, err := cluster.Token(); err == nil {
-		link += "#token=" + gateway.LinkCode(token, time.Now())
+		link += "#token=" + auth.LinkCode(token, time.Now())
 	}
 	fmt.Fprintf(u.cmd.OutOrStdout(), "Spur is ready. Open this link, or run `spur search QUERY`. Ctrl-C stops it.\n\n    %s\n\n"+
 		"The link signs in once, within an hour. After that, use the token in %s.\n", link, u.tokenFile)

@@ -165,7 +165,7 @@ type Credentials struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway has checked the admin token.
 	Admin bool `protobuf:"varint,1,opt,name=admin,proto3" json:"admin,omitempty"`
-	// The gateway has checked a JWT for this user.
+	// The gateway has checked a JWT for this user. Beside token_hash it gives no rights, and says whose share the work is.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// SHA-256 of any other bearer token.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/gateway"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -21,7 +21,7 @@ import (
 func TestAUsedLinkStaysUsedAfterARecoveryWithALoss(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, append(small, "--snapshot-age", "2s")...)
-	link := api.Token{Token: gateway.LinkCode(c.AdminToken, time.Now())}
+	link := api.Token{Token: auth.LinkCode(c.AdminToken, time.Now())}
 	signIn := func() error {
 		_, err := c.Admin.As("").JSON(t.Context(), http.MethodPost, "/api/v1/session", link)
 		return err

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/gateway"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -270,7 +270,7 @@ func otherPortGetsNoSession(b *tab, c *harness.Cluster) {
 }
 
 func linkSignsInOnce(b *tab, c *harness.Cluster) {
-	link := "#token=" + gateway.LinkCode(c.AdminToken, time.Now())
+	link := "#token=" + auth.LinkCode(c.AdminToken, time.Now())
 	b.open("/" + link)
 	b.expectTexts(".user", "admin")
 	b.open(search("classified") + link)

@@ -46,7 +46,6 @@ type Need struct {
 
 // Queue is safe for concurrent use.
 type Queue struct {
-	names *names
 	// memory is what all tickets may hold together, and what requests for memory alone may hold is less by reserved.
 	memory, reserved int64
 
@@ -83,7 +82,7 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		names: newNames(), policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
+		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }

@@ -18,6 +18,8 @@ import (
 var brief = Need{Work: time.Millisecond}
 
 // try enters with a patience of a millisecond.
+func user(name string) Caller { return Caller{Kind: User, Name: name} }
+
 func try(t *testing.T, q *Queue, caller Caller, need Need) (*Ticket, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
@@ -53,7 +55,7 @@ func use(t *testing.T, q *Queue, caller Caller, cores float64, others int) (got 
 	for range 100 {
 		began := time.Now()
 		for i := range others {
-			enter(t, q, Caller(fmt.Sprint(i)), Need{Work: tick / 20}).Leave()
+			enter(t, q, user(fmt.Sprint(i)), Need{Work: tick / 20}).Leave()
 		}
 		if ticket, err := try(t, q, caller, Need{Work: time.Duration(cores * float64(tick))}); err == nil {
 			ticket.Leave()
@@ -74,7 +76,7 @@ func TestBurstsBetweenSilencesKeepTheLimit(t *testing.T) {
 		}
 		require.False(t, q.Overloaded())
 		for range 500 {
-			enter(t, q, "caller", brief)
+			enter(t, q, user("caller"), brief)
 		}
 	})
 }
@@ -87,7 +89,7 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 		time.Sleep(time.Second)
 		require.False(t, q.Overloaded())
 		for range 500 {
-			enter(t, q, "caller", brief)
+			enter(t, q, user("caller"), brief)
 		}
 	})
 }
@@ -107,8 +109,8 @@ func TestOnlyLastingWaitsInFrontAreOverload(t *testing.T) {
 func TestALoneCallerGetsAllCores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		use(t, q, "heavy", 8, 0)
-		require.InEpsilon(t, 8, use(t, q, "heavy", 8, 0), 0.2)
+		use(t, q, user("heavy"), 8, 0)
+		require.InEpsilon(t, 8, use(t, q, user("heavy"), 8, 0), 0.2)
 	})
 }
 
@@ -124,12 +126,12 @@ func TestACallerOverTheirShareGoesBehindAndDoesNotWait(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
 			for range 5 {
-				require.InEpsilon(t, cores, use(t, q, "caller", cores, 20), 0.01)
+				require.InEpsilon(t, cores, use(t, q, user("caller"), cores, 20), 0.01)
 			}
-			require.Equal(t, behind, isBehind(t, q, "caller"), "at %v cores", cores)
-			require.False(t, isBehind(t, q, "0"))
+			require.Equal(t, behind, isBehind(t, q, user("caller")), "at %v cores", cores)
+			require.False(t, isBehind(t, q, user("0")))
 			time.Sleep(2 * usageMemory)
-			require.False(t, isBehind(t, q, "caller"))
+			require.False(t, isBehind(t, q, user("caller")))
 		})
 	}
 }
@@ -154,21 +156,21 @@ func TestAFullFrontPutsOnlyThoseWhoFillItBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for i := range q.policy.frontPlaces() {
-			require.False(t, enter(t, q, Caller(fmt.Sprint("slow", i/2)), brief).Behind())
+			require.False(t, enter(t, q, user(fmt.Sprint("slow", i/2)), brief).Behind())
 		}
-		require.True(t, isBehind(t, q, "slow0"))
-		require.False(t, isBehind(t, q, "light"))
+		require.True(t, isBehind(t, q, user("slow0")))
+		require.False(t, isBehind(t, q, user("light")))
 	})
 }
 
 func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		inFront, behind := flood(t, q, "heavy")
+		inFront, behind := flood(t, q, user("heavy"))
 		require.Equal(t, []int{manyOpen, 200 - manyOpen}, []int{inFront, behind})
 		time.Sleep(time.Millisecond)
-		require.False(t, isBehind(t, q, "light"))
-		_, err := try(t, q, "heavy", brief)
+		require.False(t, isBehind(t, q, user("light")))
+		_, err := try(t, q, user("heavy"), brief)
 		require.Equal(t, errShareUsed, err)
 	})
 }
@@ -176,8 +178,8 @@ func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		use(t, q, "busy", 0.1, 2)
-		_, behind := flood(t, q, "heavy")
+		use(t, q, user("busy"), 0.1, 2)
+		_, behind := flood(t, q, user("heavy"))
 		require.LessOrEqual(t, behind, leastWindow/windowParts)
 	})
 }
@@ -215,16 +217,16 @@ type outcomes struct{ inFront, behind, refused atomic.Int32 }
 func searchLightly(t *testing.T, q *Queue, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		report(q, longWait, 10*time.Millisecond)
-		require.False(t, isBehind(t, q, Caller(fmt.Sprint("user:", time.Now()))))
+		require.False(t, isBehind(t, q, user(fmt.Sprint(time.Now()))))
 	}
 }
 
 func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
-	for prefix, callers := range map[string]int{"user:": 200, addressPrefix: 2000} {
+	for kind, callers := range map[Kind]int{User: 200, Address: 2000} {
 		synctest.Test(t, func(t *testing.T) {
 			q, crowd := withEightCores(), new(outcomes)
 			for i := range callers {
-				askInTurns(t, q, Caller(fmt.Sprint(prefix, i)), Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, crowd)
+				askInTurns(t, q, Caller{Kind: kind, Name: fmt.Sprint(i)}, Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, crowd)
 			}
 			report(q, longWait, 400*time.Millisecond)
 			searchLightly(t, q, 100*time.Millisecond)
@@ -238,16 +240,16 @@ func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
 }
 
 func TestOnlyACrowdOfUsersPutsABusyUserBehind(t *testing.T) {
-	for prefix, behind := range map[string]bool{"user:": true, addressPrefix: false} {
+	for kind, behind := range map[Kind]bool{User: true, Address: false} {
 		synctest.Test(t, func(t *testing.T) {
 			q, busy := withEightCores(), new(outcomes)
 			for i := range 200 {
-				askInTurns(t, q, Caller(fmt.Sprint(prefix, i)), Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, new(outcomes))
+				askInTurns(t, q, Caller{Kind: kind, Name: fmt.Sprint(i)}, Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, new(outcomes))
 			}
 			report(q, longWait, 400*time.Millisecond)
-			askInTurns(t, q, "user:busy", brief, 20*time.Millisecond, busy)
+			askInTurns(t, q, user("busy"), brief, 20*time.Millisecond, busy)
 			searchLightly(t, q, 3*time.Second)
-			require.Equal(t, behind, busy.behind.Load() > 0, prefix)
+			require.Equal(t, behind, busy.behind.Load() > 0, kind)
 		})
 	}
 }
@@ -257,14 +259,14 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 		q := withEightCores()
 		var crowd []*Ticket
 		for i := range leastCrowd + 1 {
-			crowd = append(crowd, enter(t, q, Caller(fmt.Sprint(addressPrefix, i)), brief))
+			crowd = append(crowd, enter(t, q, Caller{Kind: Address, Name: fmt.Sprint(i)}, brief))
 			require.Equal(t, i >= leastCrowd, crowd[i].Behind())
 		}
 		for _, ticket := range crowd[1:] {
-			require.False(t, isBehind(t, q, Caller(fmt.Sprintf("user:%p", ticket))))
+			require.False(t, isBehind(t, q, user(fmt.Sprintf("%p", ticket))))
 			ticket.Leave()
 		}
-		require.False(t, isBehind(t, q, addressPrefix+"1"))
+		require.False(t, isBehind(t, q, Caller{Kind: Address, Name: "1"}))
 	})
 }
 
@@ -273,13 +275,13 @@ func TestAnOverloadOfOrdinarySearchesKeepsMoreInFrontThanAFlood(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
 			for i := range 1000 {
-				askInTurns(t, q, Caller(fmt.Sprint("user:", i)), Need{Work: work}, 20*time.Millisecond, new(outcomes))
+				askInTurns(t, q, user(fmt.Sprint(i)), Need{Work: work}, 20*time.Millisecond, new(outcomes))
 			}
 			report(q, longWait, 2*time.Second)
 			for i := range inFront {
-				require.False(t, enter(t, q, Caller(fmt.Sprint("user:light", i)), brief).Behind())
+				require.False(t, enter(t, q, user(fmt.Sprint("light", i)), brief).Behind())
 			}
-			ticket, err := q.Enter(t.Context(), "user:last", brief)
+			ticket, err := q.Enter(t.Context(), user("last"), brief)
 			require.NoError(t, err)
 			require.True(t, ticket.Behind())
 		})
@@ -292,7 +294,7 @@ func TestAShortQueueRefusesNobody(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q, busy := withEightCores(), new(outcomes)
 			for range 110 {
-				askInTurns(t, q, "user:busy", Need{Work: work}, 10*time.Millisecond, busy)
+				askInTurns(t, q, user("busy"), Need{Work: work}, 10*time.Millisecond, busy)
 			}
 			searchLightly(t, q, 3*time.Second)
 			require.Equal(t, refuses, busy.refused.Load() > 0, "with steps of %v", work)
@@ -305,13 +307,13 @@ func TestTheWindowOpensWhileStepsAreSlowAndCoresAreFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, all := withEightCores(), new(outcomes)
 		for i := range 400 {
-			askInTurns(t, q, Caller(fmt.Sprint("user:", i%300)), brief, time.Second, all)
+			askInTurns(t, q, user(fmt.Sprint(i%300)), brief, time.Second, all)
 			time.Sleep(time.Second / 400)
 			q.Report(Load{Cores: 8})
 		}
 		report(q, 0, 2*time.Second)
 		require.Zero(t, all.refused.Load())
-		ticket, err := q.Enter(t.Context(), "user:0", brief)
+		ticket, err := q.Enter(t.Context(), user("0"), brief)
 		require.NoError(t, err)
 		require.True(t, ticket.Behind())
 		require.False(t, ticket.MayWait())
@@ -325,7 +327,7 @@ func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
 			q.Report(Load{Cores: 8, BehindWait: longWait})
 			time.Sleep(10 * time.Millisecond)
 		}
-		_, behind := flood(t, q, "heavy")
+		_, behind := flood(t, q, user("heavy"))
 		require.Equal(t, leastWide/2, behind)
 		require.False(t, q.Overloaded())
 	})
@@ -381,7 +383,7 @@ func TestAPileOfOpenRequestsIsServedAndForgotten(t *testing.T) {
 			pile.Go(func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				ticket, err := q.Enter(ctx, "caller", brief)
+				ticket, err := q.Enter(ctx, user("caller"), brief)
 				if err != nil {
 					return err
 				}
@@ -389,14 +391,14 @@ func TestAPileOfOpenRequestsIsServedAndForgotten(t *testing.T) {
 				ticket.Leave()
 				return nil
 			})
-			enter(t, q, "light", Need{Work: time.Microsecond}).Leave()
+			enter(t, q, user("light"), Need{Work: time.Microsecond}).Leave()
 			time.Sleep(time.Second / 400)
 		}
 		require.NoError(t, pile.Wait())
 		report(q, longWait, 200*time.Millisecond)
 		for range 100 {
 			time.Sleep(time.Second / 400)
-			require.False(t, isBehind(t, q, "caller"))
+			require.False(t, isBehind(t, q, user("caller")))
 		}
 	})
 }
@@ -404,19 +406,19 @@ func TestAPileOfOpenRequestsIsServedAndForgotten(t *testing.T) {
 func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, costly := withEightCores(), Need{Work: 2 * time.Second, Background: true}
-		first := enter(t, q, "heavy", costly)
+		first := enter(t, q, user("heavy"), costly)
 		for range 2 {
-			enter(t, q, "heavy", costly)
+			enter(t, q, user("heavy"), costly)
 		}
-		enter(t, q, "light", brief).Leave()
+		enter(t, q, user("light"), brief).Leave()
 		for range 15 {
-			enter(t, q, "heavy", brief).Leave()
+			enter(t, q, user("heavy"), brief).Leave()
 		}
-		_, err := try(t, q, "heavy", costly)
+		_, err := try(t, q, user("heavy"), costly)
 		require.Equal(t, errShareUsed, err)
-		enter(t, q, "light", costly).Leave()
+		enter(t, q, user("light"), costly).Leave()
 		first.Leave()
-		enter(t, q, "heavy", costly)
+		enter(t, q, user("heavy"), costly)
 	})
 }
 
@@ -425,13 +427,13 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 		q, need := withEightCores(), Need{Memory: (Memory - searchMemory) / 8}
 		var last *Ticket
 		for range 4 {
-			last = enter(t, q, "heavy", need)
+			last = enter(t, q, user("heavy"), need)
 		}
-		_, err := try(t, q, "heavy", need)
+		_, err := try(t, q, user("heavy"), need)
 		require.Equal(t, errShareUsed, err)
-		enter(t, q, "light", need).Leave()
+		enter(t, q, user("light"), need).Leave()
 		last.Leave()
-		enter(t, q, "heavy", need)
+		enter(t, q, user("heavy"), need)
 	})
 }
 
@@ -439,21 +441,21 @@ func TestExportsLeaveMemoryForSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, export := withEightCores(), Need{Memory: 1 << 20}
 		for i := range (Memory - searchMemory) / export.Memory {
-			enter(t, q, Caller(fmt.Sprint(i)), export)
+			enter(t, q, user(fmt.Sprint(i)), export)
 		}
-		_, err := try(t, q, "another", export)
+		_, err := try(t, q, user("another"), export)
 		require.Equal(t, ErrOverloaded, err)
-		enter(t, q, "light", Need{Work: time.Millisecond, Memory: export.Memory})
+		enter(t, q, user("light"), Need{Work: time.Millisecond, Memory: export.Memory})
 	})
 }
 
 func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		enter(t, q, "served", Need{Work: time.Second}).Leave()
+		enter(t, q, user("served"), Need{Work: time.Second}).Leave()
 		var last *Ticket
 		for i := range mostInFlight {
-			ticket, err := try(t, q, Caller(fmt.Sprint(i)), brief)
+			ticket, err := try(t, q, user(fmt.Sprint(i)), brief)
 			if err != nil {
 				require.Equal(t, ErrOverloaded, err)
 				break
@@ -463,7 +465,7 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 		require.True(t, last.Behind())
 
 		admitted := make(chan Caller, 2)
-		for _, caller := range []Caller{"served", "new"} {
+		for _, caller := range []Caller{user("served"), user("new")} {
 			go func() {
 				ticket, err := q.Enter(t.Context(), caller, brief)
 				if err == nil {
@@ -474,7 +476,7 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 			synctest.Wait()
 		}
 		last.Leave()
-		require.Equal(t, Caller("new"), <-admitted)
+		require.Equal(t, user("new"), <-admitted)
 	})
 }
 
@@ -482,30 +484,30 @@ func TestInOverloadLongStepsKeepToTheirWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, round := withEightCores(), Need{Work: time.Millisecond, Background: true}
 		for i := range leastCrowd {
-			enter(t, q, Caller(fmt.Sprint(i)), brief)
+			enter(t, q, user(fmt.Sprint(i)), brief)
 		}
-		first := enter(t, q, "first", round)
-		enter(t, q, "second", round)
-		_, err := try(t, q, "third", round)
+		first := enter(t, q, user("first"), round)
+		enter(t, q, user("second"), round)
+		_, err := try(t, q, user("third"), round)
 		require.Equal(t, ErrOverloaded, err)
 		first.Leave()
-		enter(t, q, "third", round)
+		enter(t, q, user("third"), round)
 	})
 }
 
 func TestOneCallerCannotFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, half := withEightCores(), Need{Memory: (Memory - searchMemory) / 2}
-		enter(t, q, "first", half)
-		enter(t, q, "second", half)
+		enter(t, q, user("first"), half)
+		enter(t, q, user("second"), half)
 		join := func(caller Caller) { _, _ = q.Enter(t.Context(), caller, half) } // They wait until the test ends.
 		for range mostWaiting / 2 {
-			go join("heavy")
+			go join(user("heavy"))
 		}
 		synctest.Wait()
-		_, err := q.Enter(t.Context(), "heavy", half)
+		_, err := q.Enter(t.Context(), user("heavy"), half)
 		require.Equal(t, errShareUsed, err)
-		go join("light")
+		go join(user("light"))
 		synctest.Wait()
 		require.Equal(t, mostWaiting/2+1, q.State().Waiting)
 	})
@@ -515,11 +517,11 @@ func TestOneCallerCannotFillTheQueue(t *testing.T) {
 func TestABurstIsLetInQuicklyWhileNoAnswerComes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, began := withEightCores(), time.Now()
-		enter(t, q, "light", brief).Leave()
+		enter(t, q, user("light"), brief).Leave()
 		var burst errgroup.Group
 		for range 200 {
 			burst.Go(func() error {
-				_, err := q.Enter(t.Context(), "busy", brief)
+				_, err := q.Enter(t.Context(), user("busy"), brief)
 				return err
 			})
 		}

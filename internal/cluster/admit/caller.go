@@ -2,76 +2,83 @@ package admit
 
 import (
 	"encoding/hex"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Caller names whoever work belongs to: "admin", "user:NAME", "pusher:NAME" or "address:IP". It carries no rights.
-type Caller string
+// Caller is whoever work belongs to. It carries no rights.
+type Caller struct {
+	Kind Kind
+	Name string
+	// Line, if set, names some of the caller's work that waits apart from the rest, with a share of its own.
+	Line string
+}
+
+// Kind says what a Caller's name is.
+type Kind int
 
 const (
-	admin         = "admin"
-	addressPrefix = "address:"
-	userPrefix    = "user:"
-	pusherPrefix  = "pusher:"
+	// User is named as in a list of readers.
+	User Kind = iota
+	// Pusher is the user of tokens that can only push.
+	Pusher
+	// Admin has no name.
+	Admin
+	// Address stands for everyone there who has no valid token.
+	Address
+	// Token is named by the start of its hash.
+	Token
 )
+
+var kindNames = [...]string{User: "user", Pusher: "pusher", Admin: "admin", Address: "address", Token: "token"}
+
+// CallerOf returns whom a request's work belongs to. All tokens of one user have one share, if they come with the user's name.
+func CallerOf(who *wire.Credentials) Caller {
+	switch {
+	case who.GetAdmin():
+		return Caller{Kind: Admin}
+	case who.GetUser() != "":
+		return Caller{Kind: User, Name: who.User}
+	case len(who.GetTokenHash()) == 0:
+		return Caller{Kind: Address, Name: who.GetAddress()}
+	}
+	return CallerOfToken(who.TokenHash)
+}
+
+// CallerOfToken gives the token with a hash a share of its own.
+func CallerOfToken(hash []byte) Caller {
+	return Caller{Kind: Token, Name: hex.EncodeToString(hash[:min(8, len(hash))])}
+}
 
 // RefusedTokens owns the requests from an address whose tokens aren't valid. They use up nothing of its callers with no token.
 func RefusedTokens(address string) Caller {
-	return Caller(addressPrefix + address + " (refused tokens)")
+	return Caller{Kind: Address, Name: address, Line: "refused tokens"}
 }
 
-// Writes reports whether the caller is the admin, or was last seen with a token that can push.
-func (c Caller) Writes() bool { return c == admin || strings.HasPrefix(string(c), pusherPrefix) }
+// InLine returns the caller with another Line.
+func (c Caller) InLine(line string) Caller {
+	c.Line = line
+	return c
+}
 
-func (c Caller) isAddress() bool { return strings.HasPrefix(string(c), addressPrefix) }
+// Writes reports whether the caller is the admin or a pusher.
+func (c Caller) Writes() bool { return c.Kind == Admin || c.Kind == Pusher }
+
+func (c Caller) isAddress() bool { return c.Kind == Address }
+
+// String is the caller as logs show it, such as "user:ann".
+func (c Caller) String() string {
+	text := kindNames[c.Kind]
+	if c.Name != "" {
+		text += ":" + c.Name
+	}
+	if c.Line != "" {
+		text += " (" + c.Line + ")"
+	}
+	return text
+}
 
 // ID is the caller as shards know it, in wire.View.User.
-func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
-
-// names holds the callers of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
-type names = lru.Cache[string, Caller]
-
-func newNames() *names {
-	cache, _ := lru.New[string, Caller](100_000) // It fails only for a size under 1.
-	return cache
-}
-
-// Caller returns whom a request's work belongs to. A token is a caller of its own until Learn names its user.
-func (q *Queue) Caller(who *wire.Credentials) Caller {
-	switch {
-	case who.GetAdmin():
-		return admin
-	case who.GetUser() != "":
-		return Caller(userPrefix + who.User)
-	case len(who.GetTokenHash()) == 0:
-		return Caller(addressPrefix + who.GetAddress())
-	}
-	if known, ok := q.names.Get(string(who.TokenHash)); ok {
-		return known
-	}
-	return Caller("token:" + hex.EncodeToString(who.TokenHash[:min(8, len(who.TokenHash))]))
-}
-
-// Knows reports whether Caller can say whose a request is. Otherwise it must not queue yet, or each of a user's tokens would have a share.
-func (q *Queue) Knows(who *wire.Credentials) bool {
-	return len(who.GetTokenHash()) == 0 || q.names.Contains(string(who.TokenHash))
-}
-
-// Learn notes whom the catalog found for a request's token.
-func (q *Queue) Learn(who *wire.Credentials, found *wire.TokenOwner) {
-	prefix := userPrefix
-	if found.Pushes {
-		prefix = pusherPrefix
-	}
-	q.names.Add(string(who.TokenHash), Caller(prefix+found.User))
-}
-
-// Forget undoes Learn, for a token that has been refused.
-func (q *Queue) Forget(who *wire.Credentials) {
-	q.names.Remove(string(who.GetTokenHash()))
-}
+func (c Caller) ID() uint64 { return xxhash.Sum64String(c.String()) }

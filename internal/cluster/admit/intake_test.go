@@ -58,7 +58,7 @@ func (g *modelGateway) offer(t *testing.T, name string, callers, perSecond, seco
 	for i := range perSecond * seconds {
 		searches.Go(func() {
 			began := time.Now()
-			err := g.search(t, Caller(fmt.Sprint(name, i%callers)))
+			err := g.search(t, user(fmt.Sprint(name, i%callers)))
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			if err == nil {

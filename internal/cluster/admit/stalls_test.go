@@ -28,21 +28,20 @@ func stallOn(t *testing.T, q *Queue, caller Caller, memory int64) (dropped func(
 }
 
 func TestAStalledClientGivesItsMemoryToAnotherCaller(t *testing.T) {
-	const user, address = "user:", addressPrefix
 	for _, c := range []struct {
-		stalled, waiting Caller
+		stalled, waiting Kind
 		admitted         bool
-	}{{user, user, true}, {address, user, true}, {address, address, true}, {user, address, false}} {
+	}{{User, User, true}, {Address, User, true}, {Address, Address, true}, {User, Address, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			q := NewRoom(4)
 			var dropped []func() bool
 			for i := range 4 {
-				dropped = append(dropped, stallOn(t, q, c.stalled+Caller(fmt.Sprint(i)), 1))
+				dropped = append(dropped, stallOn(t, q, Caller{Kind: c.stalled, Name: fmt.Sprint(i)}, 1))
 				time.Sleep(time.Millisecond)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 2*stallForOthers)
 			defer cancel()
-			_, err := q.Enter(ctx, c.waiting+"new", Need{Memory: 1})
+			_, err := q.Enter(ctx, Caller{Kind: c.waiting, Name: "new"}, Need{Memory: 1})
 			require.Equal(t, c.admitted, err == nil, "%+v", c)
 			for i, isDropped := range dropped {
 				require.Equal(t, c.admitted && i == 0, isDropped(), "only the longest stall is dropped: %+v", c)
@@ -54,12 +53,12 @@ func TestAStalledClientGivesItsMemoryToAnotherCaller(t *testing.T) {
 func TestNobodyIsDroppedForACallerWhoHoldsMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewRoom(8)
-		dropped := stallOn(t, q, "small", 1)
-		enter(t, q, "large", Need{Memory: 4})
+		dropped := stallOn(t, q, user("small"), 1)
+		enter(t, q, user("large"), Need{Memory: 4})
 		time.Sleep(time.Minute)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := q.Enter(ctx, "large", Need{Memory: 1})
+		_, err := q.Enter(ctx, user("large"), Need{Memory: 1})
 		require.Error(t, err)
 		require.False(t, dropped())
 	})
@@ -69,13 +68,13 @@ func TestDownloadsThatMoveLeaveRoomForASearch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for i := 0; ; i++ {
-			ticket, err := try(t, q, Caller(fmt.Sprint(i)), Need{Work: time.Microsecond, Memory: largeMemory})
+			ticket, err := try(t, q, user(fmt.Sprint(i)), Need{Work: time.Microsecond, Memory: largeMemory})
 			if err != nil {
 				break
 			}
 			ticket.Settle(0)
 		}
-		enter(t, q, "light", Need{Work: time.Millisecond, Memory: largeMemory / 4})
+		enter(t, q, user("light"), Need{Work: time.Millisecond, Memory: largeMemory / 4})
 	})
 }
 
@@ -84,13 +83,13 @@ func TestLittleLocalWorkIsInFlightAndNoFloodKeepsACheapStepOut(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q, inFlight := withEightCores(), time.Duration(0)
 			for i := range 1000 {
-				if _, err := try(t, q, Caller(fmt.Sprint(i%10)), Need{Work: work, Local: true}); err == nil {
+				if _, err := try(t, q, user(fmt.Sprint(i%10)), Need{Work: work, Local: true}); err == nil {
 					inFlight += work
 				}
 			}
 			require.Positive(t, inFlight)
 			require.Less(t, inFlight, localBacklog+work)
-			enter(t, q, "light", Need{Work: time.Millisecond, Local: true})
+			enter(t, q, user("light"), Need{Work: time.Millisecond, Local: true})
 		})
 	}
 }

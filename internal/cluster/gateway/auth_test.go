@@ -1,24 +1,26 @@
 package gateway
 
 import (
+	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // signIn returns what the page would then send, in the form that call takes.
@@ -27,6 +29,49 @@ func (c *cluster) signIn(token string) []string {
 	cookie := answer.Cookies()[0]
 	require.True(c, cookie.HttpOnly && cookie.SameSite == http.SameSiteStrictMode)
 	return []string{"Cookie", cookie.Name + "=" + cookie.Value, sessionParameter, answer.Header.Get("Spur-Session")}
+}
+
+// anotherGateway returns the same cluster behind a second gateway, whose configuration change edits.
+func (c *cluster) anotherGateway(change func(*Config)) *cluster {
+	other := &cluster{T: c.T, cfg: c.cfg}
+	other.cfg.Metrics = prometheus.NewRegistry()
+	change(&other.cfg)
+	other.server = New(other.cfg)
+	front := httptest.NewServer(other.server)
+	c.Cleanup(front.Close)
+	other.url = front.URL
+	return other
+}
+
+// identityCounter counts the calls that check a token.
+type identityCounter struct {
+	Catalog
+	calls *atomic.Int32
+}
+
+func (n identityCounter) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	if len(req.Credentials.GetTokenHash()) > 0 {
+		n.calls.Add(1)
+	}
+	return n.Catalog.Begin(ctx, req)
+}
+
+func (n identityCounter) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	n.calls.Add(1)
+	return n.Catalog.Identify(ctx, req)
+}
+
+func TestOnlyATokensFirstSearchCostsACallOfItsOwn(t *testing.T) {
+	var calls atomic.Int32
+	c := start(t, func(cfg *Config) { cfg.Catalog = identityCounter{cfg.Catalog, &calls} })
+	token := c.token("u1")
+	session := c.signIn(token)
+	calls.Store(0)
+	for range 3 {
+		c.ok(token, "GET search?q=abc", "")
+		c.ok("", "GET search?q=abc", "", session...)
+	}
+	require.EqualValues(t, 2, calls.Load())
 }
 
 func TestEveryRouteChecksItsCaller(t *testing.T) {
@@ -79,7 +124,7 @@ func TestSessions(t *testing.T) {
 	require.NotContains(t, admin[1], root)
 	require.Equal(t, api.Session{Admin: true}, as[api.Session](c, c.ok("", "GET session", "", admin...)))
 	c.refused(api.CodeUnauthenticated, "", "GET session", "", "Cookie", strings.Replace(admin[1], "=", "=9", 1), sessionParameter, admin[3])
-	c.refused(api.CodeUnauthenticated, strings.TrimPrefix(admin[1], cookieName+"="), "GET session", "")
+	c.refused(api.CodeUnauthenticated, strings.TrimPrefix(admin[1], auth.CookieName+"="), "GET session", "")
 
 	token := c.token("u1")
 	user := c.signIn(token)
@@ -97,41 +142,6 @@ func TestSessions(t *testing.T) {
 	}
 }
 
-func TestAdminTokensRotateWithoutARestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tokens := adminTokens(t, "old\n")
-		go tokens.Watch(t.Context(), slog.New(slog.DiscardHandler))
-		seal := adminSeal(sha256.Sum256([]byte("old")), "secret")
-		require.False(t, tokens.sealed(seal, "another secret"))
-		for _, step := range []struct{ file, valid string }{{"# a note\n old \r\n\nnew", "old new"}, {"", "old new"}, {"new\n", "new"}} {
-			require.NoError(t, os.WriteFile(tokens.path, []byte(step.file), 0o600))
-			time.Sleep(reloadEvery)
-			synctest.Wait()
-			var valid []string
-			for _, token := range []string{"old", "new", "", "# a note"} {
-				if tokens.has(sha256.Sum256([]byte(token))) {
-					valid = append(valid, token)
-				}
-			}
-			require.Equal(t, strings.Fields(step.valid), valid)
-			require.Equal(t, valid[0] == "old", tokens.sealed(seal, "secret"), "a session ends with its token")
-		}
-	})
-}
-
-func TestTheOnlyAdminTokenEndsOnceItIsTakenOutOfItsFile(t *testing.T) {
-	for _, file := range []string{"# old\n", ""} {
-		synctest.Test(t, func(t *testing.T) {
-			tokens := adminTokens(t, "old\n")
-			go tokens.Watch(t.Context(), slog.New(slog.DiscardHandler))
-			require.NoError(t, os.WriteFile(tokens.path, []byte(file), 0o600))
-			time.Sleep(2 * reloadEvery)
-			synctest.Wait()
-			require.False(t, tokens.has(hashToken("old")))
-		})
-	}
-}
-
 func TestJWTs(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	_, otherKey, _ := ed25519.GenerateKey(nil)
@@ -139,7 +149,7 @@ func TestJWTs(t *testing.T) {
 		fmt.Fprintf(w, `{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": %q}]}`, base64.RawURLEncoding.EncodeToString(public))
 	}))
 	defer host.Close()
-	verifier, err := NewJWTVerifier(t.Context(), JWTConfig{KeysURL: host.URL, Issuer: "host", Audience: "spur", UserClaim: "sub"}, slog.New(slog.DiscardHandler))
+	verifier, err := auth.NewJWTVerifier(t.Context(), auth.JWTConfig{KeysURL: host.URL, Issuer: "host", Audience: "spur", UserClaim: "sub"}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	c := start(t, func(cfg *Config) { cfg.JWT = verifier })
 	sign := func(method jwt.SigningMethod, key any, changes jwt.MapClaims) string {
@@ -172,8 +182,6 @@ func TestJWTs(t *testing.T) {
 		c.refused(api.CodeUnauthenticated, token, "GET repos/o/r", "")
 	}
 
-	_, err = NewJWTVerifier(t.Context(), JWTConfig{KeysURL: host.URL, Issuer: "host"}, nil)
+	_, err = auth.NewJWTVerifier(t.Context(), auth.JWTConfig{KeysURL: host.URL, Issuer: "host"}, nil)
 	require.ErrorContains(t, err, "audience")
-	require.False(t, private("http://keys.example/jwks"))
-	require.True(t, private("https://keys.example/jwks"))
 }

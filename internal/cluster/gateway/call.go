@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"math"
@@ -18,8 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/cluster/ingest"
-	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/internal/cluster/auth"
 )
 
 const (
@@ -51,14 +49,8 @@ type call struct {
 	control *http.ResponseController
 	id      string
 	began   time.Time
-	// caller is set before a handler runs, unless its route is open.
-	caller *wire.Credentials
-	// tokenHash is that of the token that caller came from, unless that was a cookie.
-	tokenHash [sha256.Size]byte
-	// byCookie says that caller came from the session cookie.
-	byCookie bool
-	// pushOwners is set if the caller's token can only push, and the route is for pushers.
-	pushOwners ingest.Owners
+	// who is set before a handler runs. On an open route it is anonymous.
+	who auth.Principal
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.
@@ -180,7 +172,7 @@ func (c *call) refusalOf(err error) *api.Error {
 		return refusal
 	}
 	hint := "Try again shortly."
-	if c.caller.GetAdmin() && !c.byCookie || c.pushOwners != nil {
+	if c.who.Writes() {
 		hint += " A write has landed whole or not at all."
 	}
 	return api.Errorf(api.CodeUnavailable, hint,
@@ -215,7 +207,7 @@ func (c *call) refuse(refusal *api.Error) {
 			challenge += `, error="invalid_token"`
 		}
 		c.w.Header().Set("WWW-Authenticate", challenge)
-		if c.byCookie {
+		if c.who.Proof == auth.ByCookie {
 			c.clearCookie()
 		}
 	}

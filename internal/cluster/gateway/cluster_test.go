@@ -22,6 +22,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
@@ -113,7 +114,7 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 
 	c.cfg = Config{
 		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Store: store, Trees: tree.NewStore(store, 1<<24),
-		Survey: shards.Survey, Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
+		Survey: shards.Survey, Admin: adminTokens(t), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
 	for _, change := range changes {
 		change(&c.cfg)
@@ -137,10 +138,13 @@ func (c *cluster) startNode() {
 	c.eventually(func() bool { return c.call("", "GET /readyz", "").StatusCode == http.StatusOK })
 }
 
-func adminTokens(t *testing.T, text string) *AdminTokens {
-	path := filepath.Join(t.TempDir(), "admin-token")
-	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	tokens, err := LoadAdminTokens(path)
+func adminTokens(t *testing.T) *auth.AdminTokens {
+	return adminTokensIn(t, filepath.Join(t.TempDir(), "admin-token"))
+}
+
+func adminTokensIn(t *testing.T, path string) *auth.AdminTokens {
+	require.NoError(t, os.WriteFile(path, []byte(root), 0o600))
+	tokens, err := auth.LoadAdminTokens(path)
 	require.NoError(t, err)
 	return tokens
 }

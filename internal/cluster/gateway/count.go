@@ -13,7 +13,7 @@ func (s *Server) count(c *call) error {
 	if err != nil {
 		return err
 	}
-	counted, err := s.cfg.Searcher.Count(c.r.Context(), c.caller, req)
+	counted, err := s.cfg.Searcher.Count(c.r.Context(), c.who.Credentials(), req)
 	if err != nil {
 		return err
 	}

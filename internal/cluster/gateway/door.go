@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
@@ -62,7 +63,7 @@ func (s *Server) admit(c *call, route route) error {
 	if err := s.recognize(c, route); err != nil {
 		return err
 	}
-	if route.who >= adminReader && !c.caller.Admin {
+	if route.who >= adminReader && c.who.Role != auth.Admin {
 		// The check that follows asks the catalog.
 		if err := s.takeBriefTurn(c, route); err != nil {
 			return err
@@ -106,23 +107,23 @@ func editWork(params url.Values) (work time.Duration) {
 	return work
 }
 
-// recognize sets c.caller, and the account that the request's work belongs to.
-func (s *Server) recognize(c *call, route route) error {
-	owner := &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}
+// recognize sets c.who, and the account that the request's work belongs to.
+func (s *Server) recognize(c *call, route route) (err error) {
+	c.who.Address = addressOf(c.r, s.cfg.TrustedProxies)
 	if route.who != open {
-		if err := s.identify(c); err != nil {
+		c.who, err = s.auth.Resolve(c.r, c.who.Address)
+		if err != nil {
 			return err
 		}
-		if !s.cfg.Queue.Knows(c.caller) {
-			if err := s.learnToken(c, route, owner.Address); err != nil {
-				return err
-			}
+	}
+	if c.who.Role == auth.Unknown {
+		if err := s.learnToken(c, route); err != nil {
+			return err
 		}
-		owner = c.caller
 	}
 	c.lobby = s.lobby
 	c.answerHasRoom = route.load == listing || route.load == wholeTeam || route.load == toolCall
-	c.account, c.room = s.cfg.Queue.Caller(owner), s.readersRoom
+	c.account, c.room = accountOf(c.who), s.readersRoom
 	if c.account.Writes() {
 		c.room = s.writersRoom
 	}
@@ -130,30 +131,30 @@ func (s *Server) recognize(c *call, route route) error {
 }
 
 // learnToken asks the catalog whose token this is.
-func (s *Server) learnToken(c *call, route route, address string) error {
+func (s *Server) learnToken(c *call, route route) error {
 	timeout, err := c.timeout(route)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
-	owner, err := s.newTokens.ownerOf(ctx, c.caller.TokenHash)
+	owner, err := s.newTokens.ownerOf(ctx, c.who.Token[:])
 	if err != nil {
 		return err
 	}
 	if !owner.Live {
 		deadline, _ := ctx.Deadline()
-		return s.refuseToken(c, owner, address, time.Until(deadline))
+		return s.refuseToken(c, owner, time.Until(deadline))
 	}
-	s.cfg.Queue.Learn(c.caller, owner)
+	c.who = s.auth.Learn(c.who, owner)
 	return nil
 }
 
 // refuseToken takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
 //
 // A catalog whose log may be an old copy can't say so. The usual check then gives the refusal, from another catalog or as 503.
-func (s *Server) refuseToken(c *call, owner *wire.TokenOwner, address string, catalogTime time.Duration) error {
-	c.account = admit.RefusedTokens(address)
+func (s *Server) refuseToken(c *call, owner *wire.TokenOwner, catalogTime time.Duration) error {
+	c.account = admit.RefusedTokens(c.who.Address)
 	noTurn := s.takeTurn(c, cost.Request)
 	if !owner.Unsure {
 		return state.ErrNoToken()
@@ -163,7 +164,7 @@ func (s *Server) refuseToken(c *call, owner *wire.TokenOwner, address string, ca
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
 	defer cancel()
-	if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err != nil {
+	if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()}); err != nil {
 		return err
 	}
 	return state.ErrNoToken()
@@ -212,7 +213,7 @@ func (s *Server) takeBriefTurn(c *call, route route) error {
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), doorPatience)
 	defer cancel()
-	place, err := s.writersPlaces.Enter(ctx, c.account+admit.Caller(" "+route.pattern), admit.Need{Memory: 1})
+	place, err := s.writersPlaces.Enter(ctx, c.account.InLine(route.pattern), admit.Need{Memory: 1})
 	if err != nil {
 		return err
 	}

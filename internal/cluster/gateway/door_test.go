@@ -125,7 +125,7 @@ func TestStalledDownloadsGiveWayToASearch(t *testing.T) {
 	defer resp.Body.Close()
 	// Others take all the rest, to the last byte.
 	for size, user := int64(admit.Memory/2), 0; size > 0; user++ {
-		ticket, err := c.cfg.Queue.Enter(endedContext(t), admit.Caller(fmt.Sprint(user)), admit.Need{Work: time.Microsecond, Memory: min(size, 1<<19)})
+		ticket, err := c.cfg.Queue.Enter(endedContext(t), admit.Caller{Name: fmt.Sprint(user)}, admit.Need{Work: time.Microsecond, Memory: min(size, 1<<19)})
 		if err != nil {
 			size /= 2
 			continue
@@ -157,20 +157,19 @@ func TestEveryRouteChargesACallerWhoCannotWrite(t *testing.T) {
 // callerNoting says whom the queue takes each search for, as it arrives.
 type callerNoting struct {
 	Searcher
-	queue   *admit.Queue
 	callers chan admit.Caller
 }
 
 func (n callerNoting) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out searcher.PageOutput) (*api.SearchResponse, error) {
-	n.callers <- n.queue.Caller(who)
+	n.callers <- admit.CallerOf(who)
 	return n.Searcher.Search(ctx, who, req, out)
 }
 
 func TestATokenIsItsUsersFromItsFirstRequest(t *testing.T) {
 	callers := make(chan admit.Caller, 1)
-	c := start(t, func(cfg *Config) { cfg.Searcher = callerNoting{cfg.Searcher, cfg.Queue, callers} })
+	c := start(t, func(cfg *Config) { cfg.Searcher = callerNoting{cfg.Searcher, callers} })
 	c.ok(c.token("ann"), "GET search?q=word", "")
-	require.Equal(t, admit.Caller("user:ann"), <-callers)
+	require.Equal(t, admit.Caller{Kind: admit.User, Name: "ann"}, <-callers)
 }
 
 func toolCallOf(id int, arguments string) string {

@@ -130,7 +130,7 @@ func (s *Server) file(c *call) error {
 	if err != nil {
 		return err
 	}
-	err = s.cfg.Searcher.ReadText(c.r.Context(), c.caller, text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
+	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
 	if errors.Is(err, searcher.ErrShardMissing) {
 		err = api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -75,8 +76,8 @@ func startForFlood(t *testing.T) (*cluster, *stuckCatalog) {
 func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token func(int) string) {
 	var hashes []string
 	for _, secret := range spared {
-		hash := hashToken(secret)
-		hashes = append(hashes, string(hash[:]), string(sessionCookie(secret).hash()))
+		asToken, asCookie := auth.HashToken(secret), auth.Cookie(secret).Hash()
+		hashes = append(hashes, string(asToken[:]), string(asCookie[:]))
 	}
 	s.spared.Store(&hashes)
 	for i := range floodSize {
@@ -101,7 +102,7 @@ func TestAFloodOfMadeUpTokensHoldsUpNoNewToken(t *testing.T) {
 	c, catalog := startForFlood(t)
 	valid := c.token("ann")
 	session := c.signIn(c.token("bob"))
-	cookie := strings.TrimPrefix(session[1], cookieName+"=")
+	cookie := strings.TrimPrefix(session[1], auth.CookieName+"=")
 	catalog.flood(c, []string{valid, cookie}, "GET /api/v1/session", func(int) string { return tokenPrefix + rand.Text() })
 	c.ok(valid, "GET session", "")
 	c.ok("", "GET session", "", session...)
@@ -123,7 +124,7 @@ func TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress(t *testing.T) {
 func TestAWrongTokenIsToldSoThoughItsAddressGetsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := admit.New()
-		server := New(Config{Catalog: &slowIdentifier{}, Queue: queue, Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		server := New(Config{Catalog: &slowIdentifier{}, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		request := httptest.NewRequest(http.MethodGet, "/api/v1/session", nil)
 		request.Header.Set("Authorization", "Bearer expired")
 		flood, err := queue.Enter(t.Context(), admit.RefusedTokens(addressOf(request, nil)), admit.Need{Work: time.Second, Local: true})
@@ -236,7 +237,7 @@ func (s silentCatalog) Identify(context.Context, *wire.IdentifyRequest) (*wire.I
 func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := silentCatalog{end: t.Context().Done()}
-		server := New(Config{Catalog: catalog, Queue: admit.New(), Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		server := New(Config{Catalog: catalog, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		for _, path := range []string{"/api/v1/search", "/api/v1/count"} {
 			for _, request := range []*http.Request{
 				httptest.NewRequest(http.MethodGet, path+"?q=word&timeout_ms=600", nil),
@@ -267,7 +268,7 @@ func (lateRefusal) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.Begin
 
 func TestTheRefusalOfATokenKeepsToTheSearchsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := New(Config{Catalog: lateRefusal{}, Queue: admit.New(), Admin: adminTokens(t, root), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		server := New(Config{Catalog: lateRefusal{}, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		request := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word&timeout_ms=600", nil)
 		request.Header.Set("Authorization", "Bearer new")
 		answer, began := httptest.NewRecorder(), time.Now()

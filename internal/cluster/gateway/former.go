@@ -6,6 +6,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -18,10 +19,10 @@ func (s *Server) listFormerNames(c *call) error {
 	}
 	name := p.Get("name")
 	if name != "" {
-		if err := cmp.Or(limits.CheckRepoName(name), c.pushOwners.Check(name)); err != nil {
+		if err := cmp.Or(limits.CheckRepoName(name), c.pushOwners().Check(name)); err != nil {
 			return err
 		}
-	} else if c.pushOwners != nil {
+	} else if c.who.Role == auth.Pusher {
 		return state.ErrPushOnly()
 	}
 	after, err := base64.RawURLEncoding.DecodeString(p.Get("cursor"))
@@ -37,7 +38,7 @@ func (s *Server) listFormerNames(c *call) error {
 	list := api.FormerNameList{Cursor: base64.RawURLEncoding.EncodeToString(page.Last)}
 	for _, row := range page.Names {
 		former := api.FormerName{Name: row.Name, Source: row.Source, Origin: state.OriginOf(row), Commit: row.Commit, Deleted: row.Deleted}
-		if c.pushOwners.Check(row.CurrentName) == nil {
+		if c.pushOwners().Check(row.CurrentName) == nil {
 			former.CurrentName = row.CurrentName
 		}
 		list.Names = append(list.Names, former)

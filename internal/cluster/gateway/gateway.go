@@ -1,4 +1,4 @@
-// Package gateway is Spur's public HTTP API. It decides who the caller is,
+// Package gateway is Spur's public HTTP API. It asks package auth who the caller is,
 // checks every input against package limits, and hands the work to the catalog,
 // the searcher and ingest. It keeps no state that another gateway lacks.
 //
@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
@@ -70,9 +71,9 @@ type Config struct {
 	Store    objstore.Store
 	Trees    *tree.Store
 
-	Admin *AdminTokens
+	Admin *auth.AdminTokens
 	// JWT is nil unless the code host signs users in.
-	JWT *JWTVerifier
+	JWT *auth.JWTVerifier
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
 	Names          HostNames
@@ -90,6 +91,7 @@ const catalogTimeout = 15 * time.Second
 // Server is an http.Handler.
 type Server struct {
 	cfg     Config
+	auth    *auth.Resolver
 	mux     *http.ServeMux
 	unclean http.HandlerFunc
 	origins http.CrossOriginProtection
@@ -184,6 +186,7 @@ func New(cfg Config) *Server {
 	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
 	s.teamsRoom, s.lobby = admit.NewRoom(teamsRoomBytes), admit.NewRoom(lobbyBytes)
 	s.writersPlaces = admit.NewRoom(writersCalls)
+	s.auth = auth.NewResolver(auth.Config{Catalog: cfg.Catalog, CatalogTimeout: catalogTimeout, Admin: cfg.Admin, JWT: cfg.JWT})
 	s.newTokens = newTokenChecker(cfg.Catalog)
 	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
@@ -227,7 +230,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
 		err := s.handle(c, route)
 		if api.HasCode(err, api.CodeUnauthenticated) {
-			s.cfg.Queue.Forget(c.caller)
+			s.auth.Forget(c.who)
 		}
 		code := c.finish(err)
 		took := time.Since(c.began)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/auth"
 )
 
 // provider publishes one key unless it is down, and signs JWTs for u1.
@@ -42,8 +43,8 @@ func newProvider(t *testing.T) *provider {
 	return p
 }
 
-func (p *provider) verifier(userClaim string) (*JWTVerifier, error) {
-	return NewJWTVerifier(p.t.Context(), JWTConfig{KeysURL: p.url, Issuer: "host", Audience: "spur", UserClaim: userClaim}, slog.New(slog.DiscardHandler))
+func (p *provider) verifier(userClaim string) (*auth.JWTVerifier, error) {
+	return auth.NewJWTVerifier(p.t.Context(), auth.JWTConfig{KeysURL: p.url, Issuer: "host", Audience: "spur", UserClaim: userClaim}, slog.New(slog.DiscardHandler))
 }
 
 func (p *provider) startCluster() *cluster {
@@ -99,22 +100,26 @@ func TestAJWTForAnotherPurposeLetsNoOneIn(t *testing.T) {
 func TestNoOneIsSignedOutWhileTheKeysCantBeFetched(t *testing.T) {
 	p := newProvider(t)
 	c := p.startCluster()
-	token, keys := p.sign(nil, nil), c.cfg.JWT.keys
+	token := p.sign(nil, nil)
 	session, ofNewKey := c.signIn(token), p.sign(fields{"kid": "new"}, nil)
+	startGateway := func() *cluster {
+		verifier, err := p.verifier("sub")
+		require.NoError(t, err)
+		return c.anotherGateway(func(cfg *Config) { cfg.JWT = verifier })
+	}
 
 	p.down.Store(true)
-	keys.refresh(t.Context())
-	c.ok(token, "GET session", "")
 	c.refused(api.CodeUnavailable, ofNewKey, "GET session", "")
+	c.ok(token, "GET session", "")
 
-	keys.current.Store(nil) // As in a gateway that starts now.
-	c.refused(api.CodeUnavailable, token, "GET session", "")
-	c.refused(api.CodeUnavailable, "", "POST session", `{"token": "`+token+`"}`)
-	require.Empty(t, c.refused(api.CodeUnavailable, "", "GET session", "", session...).Cookies())
-	c.refused(api.CodeUnauthenticated, "a.b.c", "GET session", "")
+	during := startGateway()
+	during.refused(api.CodeUnavailable, token, "GET session", "")
+	during.refused(api.CodeUnavailable, "", "POST session", `{"token": "`+token+`"}`)
+	require.Empty(t, during.refused(api.CodeUnavailable, "", "GET session", "", session...).Cookies())
+	during.refused(api.CodeUnauthenticated, "a.b.c", "GET session", "")
 
 	p.down.Store(false)
-	keys.refresh(t.Context())
-	c.ok("", "GET session", "", session...)
-	c.refused(api.CodeUnauthenticated, ofNewKey, "GET session", "")
+	after := startGateway()
+	after.ok("", "GET session", "", session...)
+	after.refused(api.CodeUnauthenticated, ofNewKey, "GET session", "")
 }

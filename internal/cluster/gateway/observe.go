@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 // requestIDs names requests by a prefix that is random for each process, and a count.
@@ -53,8 +54,8 @@ func (s *Server) log(c *call, route route, outcome string, took time.Duration, e
 	}
 	attrs := []slog.Attr{slog.String("request", c.id), slog.String("method", c.r.Method), slog.String("path", c.r.URL.Path),
 		slog.String("outcome", outcome), slog.Float64("ms", milliseconds(took))}
-	if c.caller != nil {
-		attrs = append(attrs, slog.String("caller", string(c.account)))
+	if c.account != (admit.Caller{}) {
+		attrs = append(attrs, slog.String("caller", c.account.String()))
 	}
 	if outcome == api.CodeUnavailable {
 		attrs = append(attrs, slog.Any("error", err))

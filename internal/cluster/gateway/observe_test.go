@@ -12,7 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/internal/cluster/auth"
 )
 
 func TestAFloodIsNamedInTheLogWithoutFillingIt(t *testing.T) {
@@ -20,8 +20,7 @@ func TestAFloodIsNamedInTheLogWithoutFillingIt(t *testing.T) {
 	var log strings.Builder
 	s := New(Config{Queue: admit.New(), Metrics: prometheus.NewRegistry(), Log: slog.New(slog.NewTextHandler(&log, nil))})
 	c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/search", nil), "id", patience)
-	c.caller = &wire.Credentials{User: "bot"}
-	c.account = s.cfg.Queue.Caller(c.caller)
+	c.account = accountOf(auth.Principal{Role: auth.Reader, User: "bot"})
 	for range refusals {
 		s.log(c, route{who: readers}, api.CodeRateLimited, 0, nil)
 	}

@@ -6,13 +6,16 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 )
 
+// pushOwners returns those that a caller of a route for pushers is held to. The admin is held to none.
+func (c *call) pushOwners() ingest.Owners { return c.who.PushOwners }
+
 func (s *Server) push(c *call) error {
 	p := c.params()
 	wait := p.flag("wait")
 	if p.err != nil {
 		return p.err
 	}
-	sender := ingest.Sender{Owners: c.pushOwners, TokenHash: c.caller.TokenHash, Confirm: func() error { return s.confirmAdmin(c) }}
+	sender := ingest.Sender{Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash, Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
@@ -34,7 +37,7 @@ func (s *Server) missingBlobs(c *call) (err error) {
 			return api.Errorf(api.CodeInvalidRequest, "Give git SHA-1 blob ids, as git hash-object prints them.", "%v", err)
 		}
 	}
-	if list.Blobs, err = s.cfg.Ingester.Missing(c.r.Context(), c.pushOwners, ids); err != nil {
+	if list.Blobs, err = s.cfg.Ingester.Missing(c.r.Context(), c.pushOwners(), ids); err != nil {
 		return err
 	}
 	return c.answer(list)

@@ -20,7 +20,7 @@ func (s *Server) listReadable(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	req := &wire.ListReadableRequest{Credentials: c.caller, Owner: owner, Limit: uint32(limit)}
+	req := &wire.ListReadableRequest{Credentials: c.who.Credentials(), Owner: owner, Limit: uint32(limit)}
 	err := parsePlace(p.Get("cursor"), req)
 	if err != nil || limit < 0 || limit > limits.RepoPage {
 		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
@@ -35,7 +35,7 @@ func (s *Server) listReadable(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.answer(api.RepoList{Repos: describeAll(page, c.caller), Cursor: formatPlace(page)})
+	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: formatPlace(page)})
 }
 
 // formatPlace returns the cursor that follows a page: its last name, and the epoch of that name.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
@@ -17,8 +18,12 @@ import (
 )
 
 // readRepo returns a repository that the caller can read, with its indexed commit at p's snapshot.
-func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoResponse, err error) {
-	req := &wire.GetRepoRequest{Credentials: c.caller, Name: name}
+func (s *Server) readRepo(c *call, name string, p *params) (*wire.GetRepoResponse, error) {
+	return s.readRepoAs(c, c.who.Credentials(), name, p)
+}
+
+func (s *Server) readRepoAs(c *call, reader *wire.Credentials, name string, p *params) (found *wire.GetRepoResponse, err error) {
+	req := &wire.GetRepoRequest{Credentials: reader, Name: name}
 	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
 		return nil, err
 	}
@@ -45,28 +50,29 @@ func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoR
 
 func (s *Server) getRepo(c *call) error {
 	name := c.r.PathValue("name")
-	session, err := s.whoIs(c, c.caller)
+	who, err := s.auth.Confirm(c.r.Context(), c.who)
 	if err != nil {
 		return err
 	}
+	reader := who.Credentials()
 	// A push needs the repository's commit and source, so a token that can push there reads it as the admin.
-	if len(session.Push) > 0 {
-		if err := ingest.Owners(session.Push).Check(name); err != nil {
+	if who.Role == auth.Pusher {
+		if err := ingest.Owners(who.PushOwners).Check(name); err != nil {
 			return err
 		}
-		c.caller = &wire.Credentials{Admin: true}
+		reader = &wire.Credentials{Admin: true}
 	}
-	found, err := s.readRepo(c, name, c.params())
+	found, err := s.readRepoAs(c, reader, name, c.params())
 	if err != nil {
 		return err
 	}
-	repo := describe(found.Repo, c.caller)
+	repo := describe(found.Repo, reader)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
-	describeMirror(&repo, found.Mirrored, session.Admin)
-	if len(session.Push) > 0 {
+	describeMirror(&repo, found.Mirrored, who.Role == auth.Admin)
+	if who.Role == auth.Pusher {
 		repo.Readers = nil
 	}
-	if c.caller.Admin {
+	if reader.Admin {
 		c.setETag(repo.Version)
 	}
 	return c.answer(repo)
@@ -119,7 +125,7 @@ func (s *Server) listRepos(c *call) error {
 	if err != nil {
 		return err
 	}
-	list := api.RepoList{Repos: describeAll(page, c.caller)}
+	list := api.RepoList{Repos: describeAll(page, c.who.Credentials())}
 	if page.More {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[len(page.Repos)-1].Id), 10)
 	}
@@ -137,7 +143,7 @@ func (s *Server) putRepo(c *call) error {
 		defaults.Readers = all.Readers
 	}
 	onlyCreates := c.r.Header.Get("If-None-Match") == "*" && reflect.DeepEqual(all, defaults)
-	if c.pushOwners != nil && !onlyCreates {
+	if c.who.Role == auth.Pusher && !onlyCreates {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, true, api.RepoPatch{
@@ -152,7 +158,7 @@ func (s *Server) patchRepo(c *call) error {
 		return err
 	}
 	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
-	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin}) {
+	if c.who.Role == auth.Pusher && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin}) {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
@@ -162,9 +168,9 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 	set := &wire.SetRepo{
 		Name: c.r.PathValue("name"), Create: create, NewName: patch.Name,
 		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
-		UnlinkOldSource: c.pushOwners != nil, // Such a token can't mend the links itself.
+		UnlinkOldSource: c.who.Role == auth.Pusher, // Such a token can't mend the links itself.
 	}
-	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners.Check(set.Name), limits.CheckOrigin(set.GetSource(), patch.Origin)); err != nil {
+	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners().Check(set.Name), limits.CheckOrigin(set.GetSource(), patch.Origin)); err != nil {
 		return err
 	}
 	if patch.Origin != nil {

@@ -51,7 +51,7 @@ func (c *call) takeRoom(memory int64) error {
 	}
 	account := c.account
 	if c.account.Writes() && memory > 2*limits.CommandBytes*bodyGrowth {
-		account += admit.Caller(" " + c.r.Method + " (large)") // A removal of readers must not wait in line behind whole teams.
+		account = account.InLine("large " + c.r.Method) // A removal of readers must not wait in line behind whole teams.
 	}
 	return c.hold(c.room, account, min(memory, mostRoom))
 }
@@ -59,7 +59,7 @@ func (c *call) takeRoom(memory int64) error {
 // takeTeamRoom waits for the memory of a whole team. It ends the request's turn, for which those who have that memory may be waiting.
 func (s *Server) takeTeamRoom(c *call) error {
 	c.endTurn()
-	return c.hold(s.teamsRoom, admit.Caller(c.r.Method), teamMemory)
+	return c.hold(s.teamsRoom, admit.Caller{Kind: admit.Admin, Line: c.r.Method}, teamMemory)
 }
 
 func (c *call) hold(room *admit.Queue, account admit.Caller, memory int64) error {

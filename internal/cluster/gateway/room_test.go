@@ -20,7 +20,7 @@ import (
 
 // sendTogether has so many requests all wait for a room, and then lets them in at once. It returns their answers.
 func (c *cluster) sendTogether(room *admit.Queue, requests int, begin func(i int) net.Conn) (answers []string) {
-	all, err := room.Enter(c.Context(), "another", admit.Need{Memory: roomBytes})
+	all, err := room.Enter(c.Context(), admit.Caller{Name: "another"}, admit.Need{Memory: roomBytes})
 	require.NoError(c, err)
 	var conns []net.Conn
 	for i := range requests {
@@ -95,7 +95,7 @@ func TestLargeAnswersHaveRoomOrAreFew(t *testing.T) {
 		var refused atomic.Int32
 		for range asked {
 			c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), "", time.Minute)
-			c.account, c.room, c.lobby = "reader", room, lobby
+			c.account, c.room, c.lobby = admit.Caller{Name: "reader"}, room, lobby
 			go func() {
 				// Some have a body that needs room too.
 				if room.State().Memory < 4*answerBytes {

@@ -15,7 +15,7 @@ func (s *Server) search(c *call) error {
 	}
 	out := &pageStream{newStream(c, jsonType)}
 	defer out.close()
-	page, err := s.cfg.Searcher.Search(c.r.Context(), c.caller, req, out)
+	page, err := s.cfg.Searcher.Search(c.r.Context(), c.who.Credentials(), req, out)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (s *Server) export(c *call) error {
 	if c.r.Method != http.MethodPost {
 		out.disposition = `attachment; filename="spur-export.jsonl"`
 	}
-	done, err := s.cfg.Searcher.Export(c.r.Context(), c.caller, req, out)
+	done, err := s.cfg.Searcher.Export(c.r.Context(), c.who.Credentials(), req, out)
 	if err == nil {
 		s.metrics.partial(done.PartialReasons)
 		return out.end(done)

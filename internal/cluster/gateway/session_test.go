@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func TestACookieAloneReadsNothing(t *testing.T) {
 			refusal := c.refused(api.CodeUnauthenticated, "", line, "", session[:2]...)
 			require.Empty(t, refusal.Header.Get("Spur-Session"))
 		}
-		relocked := strings.Replace(session[1], lockOf(session[3]), lockOf("mine"), 1)
+		relocked := strings.Replace(session[1], auth.LockOf(session[3]), auth.LockOf("mine"), 1)
 		c.refused(api.CodeUnauthenticated, "", "GET session?session=mine", "", "Cookie", relocked)
 		c.ok("", "GET search?q=abc", "", session...)
 	}
@@ -65,19 +66,19 @@ func TestASiblingOriginLearnsNothingOfWhatExists(t *testing.T) {
 
 func TestALinkOnlySignsInAndOnlyOnce(t *testing.T) {
 	c := start(t)
-	code := LinkCode(root, time.Now())
+	code := auth.LinkCode(root, time.Now())
 	require.NotContains(t, code, root)
 	c.refused(api.CodeUnauthenticated, code, "GET search?q=abc", "")
 	session := c.signIn(code)
 	require.Equal(t, api.Session{Admin: true}, as[api.Session](c, c.ok("", "GET session", "", session...)))
 	c.ok("", "DELETE session", "", session...)
 
-	expired := LinkCode(root, time.Now().Add(-linkLife))
-	prolonged := strings.Replace(expired, linkPrefix, linkPrefix+"9", 1)
-	for _, refused := range []string{code, code + ".", expired, prolonged, LinkCode("another", time.Now()), linkPrefix} {
+	expired := auth.LinkCode(root, time.Now().Add(-time.Hour))
+	prolonged := strings.Replace(expired, "spurlink_", "spurlink_9", 1)
+	for _, refused := range []string{code, code + ".", expired, prolonged, auth.LinkCode("another", time.Now()), "spurlink_"} {
 		c.refused(api.CodeUnauthenticated, "", "POST session", `{"token": "`+refused+`"}`)
 	}
-	c.signIn(LinkCode(root, time.Now()))
+	c.signIn(auth.LinkCode(root, time.Now()))
 	require.Empty(t, as[api.TokenList](c, c.ok(root, "GET tokens", "")).Tokens)
 }
 
@@ -88,7 +89,7 @@ type meetingCatalog struct {
 }
 
 func (m meetingCatalog) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
-	if admin := hashToken(root); string(cmd.GetAddToken().GetParent()) == string(admin[:]) {
+	if admin := auth.HashToken(root); string(cmd.GetAddToken().GetParent()) == string(admin[:]) {
 		m.expected.Done()
 		m.expected.Wait()
 	}
@@ -100,7 +101,7 @@ func TestOfUsesOfALinkAtOneInstantExactlyOneSignsIn(t *testing.T) {
 	var expected, using sync.WaitGroup
 	expected.Add(uses)
 	c := start(t, func(cfg *Config) { cfg.Catalog = meetingCatalog{cfg.Catalog, &expected} })
-	body := `{"token": "` + LinkCode(root, time.Now()) + `"}`
+	body := `{"token": "` + auth.LinkCode(root, time.Now()) + `"}`
 	statuses := make([]int, uses)
 	for i := range statuses {
 		using.Go(func() { statuses[i] = c.call("", "POST session", body).StatusCode })
@@ -115,7 +116,7 @@ func TestACopyOfACookieEndsWithItsSession(t *testing.T) {
 	for _, token := range []string{c.token("u1"), root} {
 		ended, replaced, other := c.signIn(token), c.signIn(token), c.signIn(token)
 		require.NotContains(t, ended[1], token)
-		value := strings.TrimPrefix(ended[1], cookieName+"=")
+		value := strings.TrimPrefix(ended[1], auth.CookieName+"=")
 		c.refused(api.CodeUnauthenticated, value, "GET session", "")
 		c.refused(api.CodeUnauthenticated, "", "POST session", `{"token": "`+value+`"}`)
 

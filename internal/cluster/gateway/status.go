@@ -45,7 +45,7 @@ func (s *Server) status(c *call) error {
 	}
 	// If no search could begin, no replica answers at this point either, and every host with shards is needed.
 	point := wire.Point{Cluster: now.Cluster, Epoch: now.Visible}
-	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err == nil {
+	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()}); err == nil {
 		point = begun.Snapshot()
 	}
 	shards := s.cfg.Survey(c.r.Context(), point)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,11 +24,6 @@ const (
 
 // issuedToken matches what createToken makes.
 var issuedToken = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{26}$`)
-
-// hashToken names a token wherever one is given. It leaves out the line end that a token from a file has.
-func hashToken(token string) [sha256.Size]byte {
-	return sha256.Sum256([]byte(strings.TrimSpace(token)))
-}
 
 func checkUser(name string) error { return limits.CheckName("a user's name", name) }
 
@@ -62,7 +58,7 @@ func (s *Server) createToken(c *call) error {
 		return err
 	}
 	token := tokenPrefix + rand.Text()
-	hash := hashToken(token)
+	hash := auth.HashToken(token)
 	lifeMs := 1000 * seconds
 	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + lifeMs, LifeMs: lifeMs, PushOwners: owners}
 	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})
@@ -99,8 +95,8 @@ func (s *Server) revokeTokens(c *call) error {
 
 // revocableHash refuses any text that a revocation couldn't end, so that none passes for ended.
 func (s *Server) revocableHash(token string) ([]byte, error) {
-	hash := hashToken(token)
-	if s.cfg.Admin.has(hash) {
+	hash := auth.HashToken(token)
+	if s.cfg.Admin.Has(hash) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Replace it in each gateway's file of admin tokens.", "an admin token can't be revoked")
 	}
 	if !issuedToken.MatchString(strings.TrimSpace(token)) {

@@ -31,8 +31,8 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	if c.account.Writes() {
 		defer time.AfterFunc(slowWrite, c.endTurn).Stop()
 	}
-	command.ByToken = c.caller.GetTokenHash()
-	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.confirmAdmin(c)) })
+	command.ByToken = c.who.Credentials().GetTokenHash()
+	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,9 +41,11 @@ func (i interrupted) Submit(ctx context.Context, cmd *wire.Command) (*wire.Resul
 }
 
 func TestAWriteIsJudgedByItsTokenWhenItLands(t *testing.T) {
+	adminFile := filepath.Join(t.TempDir(), "admin-token")
+	followFile := func(cfg *Config) { cfg.Admin = adminTokensIn(t, adminFile) }
 	const push = `{"repo": "o/r", "commit": "late", "full": true, "files": 1}` + "\n" + `{"path": "a", "content": "a"}`
 	act := make(chan func(), 1)
-	c := startWithoutShards(t, func(cfg *Config) {
+	c := startWithoutShards(t, followFile, func(cfg *Config) {
 		cfg.Catalog = interrupted{cfg.Catalog, act}
 		cfg.Ingester = ingest.New(ingest.Config{
 			Catalog: cfg.Catalog, Blobs: cfg.Searcher, Store: cfg.Store, Trees: cfg.Trees, Recent: bundle.NewRecent(1 << 20),
@@ -69,8 +72,8 @@ func TestAWriteIsJudgedByItsTokenWhenItLands(t *testing.T) {
 	c.ok(root, "PATCH repos/other/r", `{"name": "o/r"}`)
 
 	act <- func() {
-		require.NoError(t, os.WriteFile(c.cfg.Admin.path, []byte("rotated"), 0o600))
-		require.NoError(t, c.cfg.Admin.load())
+		require.NoError(t, os.WriteFile(adminFile, []byte("rotated"), 0o600))
+		require.NoError(t, c.cfg.Admin.Reload())
 	}
 	c.refused(api.CodeUnauthenticated, root, "POST push", push)
 

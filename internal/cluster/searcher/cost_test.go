@@ -190,8 +190,7 @@ func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
 		for i := range byte(100) {
 			go func() {
 				request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
-				who := &wire.Credentials{TokenHash: []byte{i}}
-				searcher.Queue.Learn(who, &wire.TokenOwner{User: "flooder"}) // The gateway does, before any handler.
+				who := &wire.Credentials{TokenHash: []byte{i}, User: "flooder"} // The gateway learns the user before any handler.
 				_, _ = searcher.Search(t.Context(), who, request, &blobList{})
 			}()
 			synctest.Wait()

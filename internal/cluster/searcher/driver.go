@@ -54,7 +54,7 @@ func (d *driver) enter(who *wire.Credentials, need admit.Need) (err error) {
 	defer d.stages.time(inQueue)()
 	ctx, cancel := d.queueContext()
 	defer cancel()
-	d.ticket, err = d.queue.Enter(ctx, d.queue.Caller(who), need)
+	d.ticket, err = d.queue.Enter(ctx, admit.CallerOf(who), need)
 	return err
 }
 

@@ -109,7 +109,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 		return nil, err
 	}
 	d.catalogTook = time.Since(asked)
-	begin.View.User = s.Queue.Caller(req.Credentials).ID()
+	begin.View.User = admit.CallerOf(req.Credentials).ID()
 	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
 	j.gaps.missing = roaring.New()
 	if !begin.Scoped {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()
 
 // observe adds a page to the metrics, and if it was slow to the list and the log.
 func (s *Searcher) observe(p *page, who *wire.Credentials) {
-	took, caller, work := time.Since(p.began), string(s.Queue.Caller(who)), p.workDone()
+	took, caller, work := time.Since(p.began), admit.CallerOf(who).String(), p.workDone()
 	p.stages.observe(took)
 	s.slow.note(api.SlowQuery{Query: p.source, TookMS: milliseconds(took), Caller: caller, Work: work}, p.began)
 	if took >= slowSearch && s.slowLog.Allow() {

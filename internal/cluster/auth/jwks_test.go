@@ -1,4 +1,4 @@
-package gateway
+package auth
 
 import (
 	"errors"
@@ -74,4 +74,9 @@ func TestWhichAnswersWithdrawAKey(t *testing.T) {
 			require.Equal(t, kept, held, answer)
 		})
 	}
+}
+
+func TestKeysComeOnlyFromWhereNoOneCanChangeThem(t *testing.T) {
+	require.False(t, private("http://keys.example/jwks"))
+	require.True(t, private("https://keys.example/jwks"))
 }

@@ -1,4 +1,4 @@
-package gateway
+package auth
 
 import (
 	"context"
@@ -23,23 +23,24 @@ const reloadEvery = 2 * time.Second
 // so a token is rotated by adding the new one and later removing the old.
 type AdminTokens struct {
 	path   string
-	hashes atomic.Pointer[[][sha256.Size]byte]
+	hashes atomic.Pointer[[]TokenHash]
 }
 
 // LoadAdminTokens reads the file at path, which must hold a token.
 func LoadAdminTokens(path string) (*AdminTokens, error) {
 	a := &AdminTokens{path: path}
-	return a, a.load()
+	return a, a.Reload()
 }
 
-func (a *AdminTokens) load() error {
+// Reload reads the file again. If that fails, the last tokens stay.
+func (a *AdminTokens) Reload() error {
 	tokens, err := secret.Tokens(a.path)
 	if err != nil {
 		return fmt.Errorf("reading the admin token: %w", secret.AdviseRandom(err))
 	}
-	var hashes [][sha256.Size]byte
+	var hashes []TokenHash
 	for _, token := range tokens {
-		hashes = append(hashes, hashToken(token))
+		hashes = append(hashes, HashToken(token))
 	}
 	a.hashes.Store(&hashes)
 	return nil
@@ -49,13 +50,13 @@ func (a *AdminTokens) load() error {
 func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
 	var last error
 	for wait.Sleep(ctx, reloadEvery) {
-		err := a.load()
+		err := a.Reload()
 		switch {
 		case err != nil && last == nil:
 			log.Warn("keeping the last admin tokens", "error", err)
 		case errors.Is(err, secret.ErrNoToken) && errors.Is(last, secret.ErrNoToken):
 			// A file that is being written is empty too, but not at two readings in a row.
-			if ended := a.hashes.Swap(new([][sha256.Size]byte)); len(*ended) > 0 {
+			if ended := a.hashes.Swap(new([]TokenHash)); len(*ended) > 0 {
 				log.Warn("no admin token works now", "error", err)
 			}
 		}
@@ -63,7 +64,8 @@ func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (a *AdminTokens) has(hash [sha256.Size]byte) bool {
+// Has reports whether a token is in the file.
+func (a *AdminTokens) Has(hash TokenHash) bool {
 	matches := 0
 	for _, known := range *a.hashes.Load() {
 		matches |= subtle.ConstantTimeCompare(known[:], hash[:])
@@ -72,14 +74,14 @@ func (a *AdminTokens) has(hash [sha256.Size]byte) bool {
 }
 
 // adminSeal shows which admin token began a session, without giving that token away.
-func adminSeal(tokenHash [sha256.Size]byte, secret string) string {
+func adminSeal(tokenHash TokenHash, secret string) string {
 	mac := hmac.New(sha256.New, tokenHash[:])
 	mac.Write([]byte("spur admin session " + secret))
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // sealer returns the hash of the token whose adminSeal that is, if it is still in the file.
-func (a *AdminTokens) sealer(seal, secret string) (hash [sha256.Size]byte, ok bool) {
+func (a *AdminTokens) sealer(seal, secret string) (hash TokenHash, ok bool) {
 	for _, known := range *a.hashes.Load() {
 		if hmac.Equal([]byte(seal), []byte(adminSeal(known, secret))) {
 			return known, true

@@ -1,0 +1,41 @@
+package auth
+
+import (
+	"context"
+	"crypto/sha512"
+	"time"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// SingleUse is a code that works once. Gateways store nothing, so it is a row in the catalog that says that it has been used.
+type SingleUse struct {
+	// Mark names that row. No token or cookie has a hash of this kind, so the row lets no one in.
+	Mark TokenHash
+	// Refusal is the answer to every use but the first.
+	Refusal error
+
+	expires time.Time
+	life    time.Duration
+}
+
+// newSingleUse takes a text that only this code has, the code's end, and the longest that such a code lives.
+func newSingleUse(text string, expires time.Time, life time.Duration, refusal error) *SingleUse {
+	sum := sha512.Sum384([]byte(text))
+	return &SingleUse{Mark: TokenHash(sum[:]), Refusal: refusal, expires: expires, life: life}
+}
+
+// Row records the use. It is a session of no token, so it isn't listed, and other sessions don't displace it.
+func (code *SingleUse) Row() *wire.AddToken {
+	parent := sha512.Sum512_256(code.Mark[:])
+	return &wire.AddToken{Hash: code.Mark[:], Parent: parent[:], ExpiresMs: code.expires.UnixMilli(), LifeMs: code.life.Milliseconds()}
+}
+
+// CheckUnused refuses a code whose use has been recorded.
+func (r *Resolver) CheckUnused(ctx context.Context, code *SingleUse) error {
+	used, err := r.Works(ctx, code.Mark)
+	if used {
+		return code.Refusal
+	}
+	return err
+}
