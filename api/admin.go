@@ -38,8 +38,14 @@ type Session struct {
 	// User is empty for the admin and for an anonymous caller.
 	User  string `json:"user"`
 	Admin bool   `json:"admin"`
+	// Name is what the provider called the user when they signed in. It is only for showing.
+	Name string `json:"name,omitempty"`
 	// Push is set for a token that can only push, to these owners.
 	Push []string `json:"push,omitempty"`
+	// SignIn is set if users can sign in at a provider.
+	SignIn *SignInOffer `json:"sign_in,omitempty"`
+	// SignInRequired says that anonymous callers read nothing.
+	SignInRequired bool `json:"sign_in_required,omitzero"`
 }
 
 // Status is the answer of GET /api/v1/status, for the admin. Bytes are of one replica.

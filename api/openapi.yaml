@@ -367,17 +367,28 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: signIn
-      summary: Trade a token, a JWT or the code in a sign-in link for a cookie
+      summary: Trade a token, a JWT, the code in a sign-in link or a provider's code for a cookie
       security: []
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}}
       responses: *session
     delete:
       operationId: signOut
       summary: End the session, and clear its cookie
       security: []
       responses: *session
+
+  /api/v1/session/start:
+    post:
+      operationId: startSignIn
+      summary: Begin a sign-in at the provider
+      security: []
+      responses:
+        "200":
+          description: Where to send the user, and what to keep meanwhile.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInStart"}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/status:
     get:
@@ -958,6 +969,21 @@ components:
         user: {type: string, description: Empty for the admin and for an anonymous caller.}
         admin: {type: boolean}
         push: {type: array, items: {type: string}, description: The owners of a token that can only push.}
+        name: {type: string, description: What the provider called the user when they signed in. It is only for showing.}
+        sign_in: {$ref: "#/components/schemas/SignInOffer"}
+        sign_in_required: {type: boolean, description: Anonymous callers read nothing.}
+    SignInOffer:
+      type: object
+      required: [provider, public_url]
+      properties: {provider: {type: string}, public_url: {type: string}}
+    SignInStart:
+      type: object
+      required: [url, pending]
+      properties: {url: {type: string}, pending: {type: string, description: "It works once, within ten minutes."}}
+    SignInRequest:
+      type: object
+      description: Either token, or all the rest.
+      properties: {token: {type: string}, code: {type: string}, state: {type: string}, pending: {type: string}}
 
     Status:
       type: object

@@ -22,7 +22,8 @@ var (
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
 	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib"}
-	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "jwt-user-claim", "stop-notice", "trusted-proxies", "public-url"}
+	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "jwt-user-claim", "stop-notice", "trusted-proxies", "public-url",
+		"sign-in", "sign-in-url", "client-id", "client-secret-file", "require-sign-in"}
 )
 
 // shape is the numbers that a catalog needs to begin a cluster.

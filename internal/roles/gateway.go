@@ -41,10 +41,9 @@ type gatewayFlags struct {
 	http, adminTokenFile string
 	catalogs             addresses
 	certFile, keyFile    string
-	jwt                  auth.JWTConfig
+	identity             identityFlags
 	stopNotice           time.Duration
 	trustedProxies       string
-	publicURL            string
 	inherited            bool
 }
 
@@ -76,15 +75,10 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	// it on before others can reach --http. Its cost wasn't measured. No journal entry covers it.
 	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
-	// It lets users sign in with the code host's JWTs, with no token from Spur. It is off because it needs that host's keys, and a JWT can't be
-	// revoked. Turn it on if the host issues short-lived ones. Nothing was measured. See journal/rights-in-time.md.
-	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
-	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
-	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
-	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that holds its user's id, which must never be given to anyone else")
+	f.identity.add(cmd)
 	// It makes every address refuse other sites' names, and lets a proxy on loopback pass its own. It is off because Spur can't know the
 	// name. Turn it on whenever users reach Spur by one. See journal/bugs/another-site-reads-by-rebinding.md.
-	flags.StringVar(&f.publicURL, "public-url", "", "the `URL` at which users reach Spur; requests for other sites' names are refused")
+	flags.StringVar(&f.identity.provider.PublicURL, "public-url", "", "the `URL` at which users reach Spur; requests for other sites' names are refused")
 	// It gives each caller behind a proxy a share of their own. It is off because anyone else could forge X-Forwarded-For. Turn it on behind a
 	// load balancer, with that one's addresses. Its gain wasn't measured; journal/pressure.md tells how callers are told apart.
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
@@ -92,7 +86,6 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	// behind a load balancer, for a little longer than its checks take. Its gain wasn't measured. No journal entry covers it.
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
-	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
@@ -109,11 +102,8 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	if err != nil {
 		return err
 	}
-	if f.jwt.KeysURL != "" {
-		cfg.JWT, err = auth.NewJWTVerifier(ctx, f.jwt, p.Log)
-		if err != nil {
-			return err
-		}
+	if err := f.identity.configure(ctx, p, &cfg); err != nil {
+		return err
 	}
 	secure, err := f.tlsConfig()
 	if err != nil {
@@ -178,10 +168,10 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 
 // checkPublic lets a supervisor refuse the flags with which its gateway would never start.
 func (f *gatewayFlags) checkPublic() error {
-	if _, err := f.hostNames(""); err != nil || f.jwt.KeysURL == "" {
+	if _, err := f.hostNames(""); err != nil {
 		return err
 	}
-	return f.jwt.Check()
+	return f.identity.check()
 }
 
 // hostNames takes the address that the process advertises.
@@ -191,10 +181,10 @@ func (f *gatewayFlags) hostNames(advertised string) (names gateway.HostNames, er
 	advertisedHost, _, _ := net.SplitHostPort(advertised)
 	listeningHost, _, _ := net.SplitHostPort(f.http)
 	names.Own = []string{machine, advertisedHost, listeningHost}
-	if f.publicURL == "" {
+	if f.identity.provider.PublicURL == "" {
 		return names, nil
 	}
-	names.Public, err = gateway.ParsePublicURL(f.publicURL)
+	names.Public, err = gateway.ParsePublicURL(f.identity.provider.PublicURL)
 	if err != nil {
 		return names, fmt.Errorf("--public-url: %w", err)
 	}

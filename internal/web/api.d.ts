@@ -3,7 +3,22 @@ declare namespace API {
   interface Session {
     user: string;
     admin: boolean;
+    name?: string;
+    sign_in?: SignInOffer;
+    sign_in_required?: boolean;
   }
+
+  interface SignInOffer {
+    provider: string;
+    public_url: string;
+  }
+
+  interface SignInStart {
+    url: string;
+    pending: string;
+  }
+
+  type SignInRequest = { token: string } | { code: string; state: string; pending: string };
 
   interface SearchRequest {
     query: string;

@@ -87,7 +87,7 @@ func (r *mirrored) path() string { return "/" + string(r.at) + "/" + r.name }
 
 // remoteOf is where a repository's author pushes.
 func (h *hosts) remoteOf(r *mirrored) string {
-	roots := map[hostKind]string{byURL: h.served, inFolder: h.folder, onGitea: strings.Replace(h.gitea.url, "//", "//boss:"+h.gitea.token+"@", 1)}
+	roots := map[hostKind]string{byURL: h.served, inFolder: h.folder, onGitea: strings.Replace(h.gitea.URL, "//", "//boss:"+h.gitea.Token+"@", 1)}
 	return roots[r.at] + r.path() + ".git"
 }
 

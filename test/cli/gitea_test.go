@@ -4,12 +4,10 @@ package cli_test
 
 import (
 	"bufio"
-	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -24,102 +22,22 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// giteaConfig keeps Gitea to loopback, and gives two repositories a page.
-const giteaConfig = `WORK_PATH = %s
-I_AM_BEING_UNSAFE_RUNNING_AS_ROOT = true
-[server]
-HTTP_ADDR = %s
-HTTP_PORT = %s
-ROOT_URL = http://%s/
-DISABLE_SSH = true
-OFFLINE_MODE = true
-[database]
-DB_TYPE = sqlite3
-SQLITE_JOURNAL_MODE = WAL
-SQLITE_TIMEOUT = 30000
-[security]
-INSTALL_LOCK = true
-[api]
-MAX_RESPONSE_ITEMS = 2
-[webhook]
-ALLOWED_HOST_LIST = loopback
-[cron.update_checker]
-ENABLED = false
-[log]
-LEVEL = Error
-`
-
 // realGitea is a Gitea process with the organisation "acme".
-type realGitea struct {
-	t          *testing.T
-	url, token string
-	// whileStopped stops it, calls change, and starts it again.
-	whileStopped func(change func())
-}
+type realGitea struct{ *harness.Gitea }
 
 func startGitea(t *testing.T) (realGitea, orgSync) {
 	if _, err := exec.LookPath("gitea"); err != nil {
 		t.Skip("needs gitea on PATH")
 	}
 	s := newUser(t).site(t)
-	address := harness.FreeAddress(t)
-	ip, port, _ := net.SplitHostPort(address)
-	s.root.Write(files{"app.ini": fmt.Sprintf(giteaConfig, s.root.Path, ip, port, address)})
-	command := func(args ...string) *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), "gitea", append([]string{"--config", s.root.Join("app.ini")}, args...)...)
-		cmd.Dir, cmd.Env = s.root.Path, append(os.Environ(), "GITEA_WORK_DIR="+s.root.Path)
-		return cmd
-	}
-	// run returns the last line of the output. Log lines come before it.
-	run := func(args ...string) string {
-		out, err := command(args...).CombinedOutput()
-		require.NoError(t, err, "%s", out)
-		text := strings.TrimSpace(string(out))
-		return text[strings.LastIndex(text, "\n")+1:]
-	}
-	run("migrate")
-	run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
-	g := realGitea{t: t, url: "http://" + address, token: run("admin", "user", "generate-access-token", "--username=boss", "--scopes=all", "--raw")}
-	readOnly := run("admin", "user", "generate-access-token", "--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository", "--raw")
-	var server *exec.Cmd
-	start := func() {
-		server = command("web")
-		require.NoError(t, server.Start())
-		awaitPort(t, address)
-	}
-	g.whileStopped = func(change func()) {
-		require.NoError(t, server.Process.Kill())
-		_ = server.Wait() // It was killed.
-		change()
-		start()
-	}
-	start()
-	t.Cleanup(func() { _ = server.Wait() }) // The test's context kills it.
+	g := realGitea{harness.StartGitea(t, s.root.Path)}
+	readOnly := g.Run("admin", "user", "generate-access-token", "--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository", "--raw")
 	g.call("POST /orgs", `{"username": "acme"}`)
-	return g, s.orgSync("gitea", g.url+"/acme", readOnly)
-}
-
-func awaitPort(t *testing.T, address string) {
-	harness.Eventually(t, address, func(ctx context.Context) error {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err == nil {
-			err = conn.Close()
-		}
-		return err
-	})
+	return g, s.orgSync("gitea", g.URL+"/acme", readOnly)
 }
 
 func (g realGitea) call(route, format string, args ...any) {
-	g.t.Helper()
-	method, path, _ := strings.Cut(route, " ")
-	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+"/api/v1"+path, strings.NewReader(fmt.Sprintf(format, args...)))
-	require.NoError(g.t, err)
-	request.Header = http.Header{"Authorization": {"token " + g.token}, "Content-Type": {"application/json"}}
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(g.t, err)
-	defer response.Body.Close()
-	answer, _ := io.ReadAll(response.Body)
-	require.Less(g.t, response.StatusCode, 300, "%s: %s", route, answer)
+	g.Call(route, fmt.Sprintf(format, args...))
 }
 
 func (g realGitea) create(name, word string, private bool) {
@@ -159,7 +77,7 @@ func TestGiteaThatRequiresSigningIn(t *testing.T) {
 	o.once()
 	o.finds(stranger, "apiword", "acme/api")
 
-	g.whileStopped(func() {
+	g.WhileStopped(func() {
 		config, err := os.ReadFile(o.root.Join("app.ini"))
 		require.NoError(t, err)
 		o.root.Write(files{"app.ini": string(config) + "\n[service]\nREQUIRE_SIGNIN_VIEW = true\n"})
@@ -175,13 +93,13 @@ func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
 	g, o := startGitea(t)
 	ann := strings.TrimSpace(o.must("token", "create", "ann"))
 	data, backup := o.root.Join("data"), o.root.Join("backup")
-	g.whileStopped(func() { require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", data, backup).Run()) })
+	g.WhileStopped(func() { require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", data, backup).Run()) })
 	g.create("lost", "lostword", true)
 	created := time.Now()
 	o.once()
 	o.grantToAnn("acme/lost")
 
-	g.whileStopped(func() {
+	g.WhileStopped(func() {
 		require.NoError(t, os.RemoveAll(data))
 		require.NoError(t, os.Rename(backup, data))
 	})
@@ -219,7 +137,7 @@ func TestARunningSyncTakesNewTokensForGiteaAndSpur(t *testing.T) {
 	o.home.Write(files{"spur-token": "ended"})
 	awaitLog("can't list the server's repositories")
 	gitea.create("web", "needle", true)
-	o.home.Write(files{"token": gitea.token, "spur-token": o.AdminToken})
+	o.home.Write(files{"token": gitea.Token, "spur-token": o.AdminToken})
 	awaitLog("pushed repo=acme/web")
 }
 
@@ -278,7 +196,7 @@ func TestAResultLinksToItsLineOnGitea(t *testing.T) {
 	o.once()
 
 	link := o.exportCSV("linkword")[0][5]
-	require.True(t, strings.HasPrefix(link, g.url+"/acme/api/") && strings.HasSuffix(link, "#L3"), link)
+	require.True(t, strings.HasPrefix(link, g.URL+"/acme/api/") && strings.HasSuffix(link, "#L3"), link)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, link, nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)

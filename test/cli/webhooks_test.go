@@ -37,7 +37,7 @@ func (s site) startHooked(paths ...string) hooked {
 	s.must("sync", "--once", "--public", list)
 	h := hooked{site: s, address: harness.FreeAddress(s.t)}
 	h.stop = s.startSync("--every=1h", "--public", "--webhook-listen", h.address, "--webhook-secret-file", s.home.Join("secret"), list)
-	awaitPort(s.t, h.address)
+	harness.AwaitPort(s.t, h.address)
 	return h
 }
 

@@ -64,6 +64,9 @@ func newTab(t *testing.T, site string, more ...chromedp.ExecAllocatorOption) *ta
 			if err != nil {
 				return
 			}
+			if strings.Contains(message.URL, giteaLoginPath) {
+				continue // The browser has advice for that page, which isn't Spur's.
+			}
 			// The browser logs every refusal from the API, which some tests ask for.
 			if !strings.HasPrefix(message.Text, "Failed to load resource") || !strings.Contains(message.URL, "/api/") {
 				t.Errorf("the browser's console says: %v", message)

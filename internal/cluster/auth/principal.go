@@ -21,6 +21,8 @@ type Principal struct {
 	Role Role
 	// User is empty for the admin and for an anonymous caller.
 	User string
+	// Name is what the provider called the user at their sign-in. It is only for showing.
+	Name string
 	// PushOwners are those to whom a Pusher may push. Resolver.Confirm sets them.
 	PushOwners []string
 	// Address is where the request came from. It gives no rights.
@@ -29,6 +31,8 @@ type Principal struct {
 	Proof Proof
 	// Token is the hash of the bearer token or of the cookie.
 	Token TokenHash
+	// SignedInAtProvider says that the session began with a sign-in there, and not with a token.
+	SignedInAtProvider bool
 }
 
 // Role is what kind of caller a Principal is.
@@ -61,6 +65,8 @@ const (
 	ByToken
 	// ByCookie is a browser's session.
 	ByCookie
+	// ByCode is what the provider gave a user who is signing in.
+	ByCode
 )
 
 // TokenHash names a token or a session without giving it away.

@@ -32,6 +32,8 @@ type Config struct {
 	Admin          *AdminTokens
 	// JWT is nil unless the code host's JWTs are accepted.
 	JWT *JWTVerifier
+	// Provider is nil unless users sign in at one.
+	Provider *Provider
 }
 
 // Resolver finds the Principal of a request. It is safe for concurrent use.
@@ -96,7 +98,11 @@ func (r *Resolver) ofToken(ctx context.Context, token string) (Principal, *verif
 	if err != nil {
 		return Principal{}, nil, api.Errorf(api.CodeUnauthenticated, TokenHint, "the JWT is refused: %.200s", err.Error())
 	}
-	return Principal{Role: Reader, User: verified.user, Proof: ByJWT, Token: hash}, verified, nil
+	who := Principal{Role: Reader, User: verified.user, Proof: ByJWT, Token: hash}
+	if r.cfg.Provider != nil {
+		who.User = r.cfg.Provider.cfg.UserPrefix() + who.User
+	}
+	return who, verified, nil
 }
 
 // errKeysUnavailable is no 401, which would make a client drop a token or a cookie that may well be good.
@@ -126,9 +132,10 @@ func (r *Resolver) Learn(who Principal, found *wire.TokenOwner) Principal {
 // Forget undoes Learn, for a token that has been refused.
 func (r *Resolver) Forget(who Principal) { r.owners.Remove(who.Token) }
 
-// Confirm has the catalog check a principal's token, for a request that wouldn't otherwise ask it. It fills in all that the catalog knows.
+// Confirm has the catalog check a principal's token and account, for a request that wouldn't otherwise ask it. It fills in all that the catalog knows.
 func (r *Resolver) Confirm(ctx context.Context, who Principal) (Principal, error) {
-	if !who.hasRow() || who.Role == Admin {
+	needsRoster := strings.HasPrefix(who.User, api.HostUserPrefix)
+	if who.Role == Admin || !who.hasRow() && !needsRoster {
 		return who, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.cfg.CatalogTimeout)

@@ -23,10 +23,10 @@ const (
 	noSession = "none"
 )
 
-// Cookie is "SECRET", "SECRET.admin.SEAL" or "SECRET.key.FINGERPRINT". It holds no token, so
-// a copy is worth nothing once the session has ended. The catalog has a row for the hash of the
-// whole text, and ends that with a token of its own. The last two forms let a gateway end it with
-// the admin token, or with the key that signed a JWT.
+// Cookie is "SECRET", "SECRET.admin.SEAL", "SECRET.key.FINGERPRINT" or "SECRET.provider.FINGERPRINT.NAME".
+// It holds no token, so a copy is worth nothing once the session has ended. The catalog has a row for the hash of the
+// whole text, and ends that with a token of its own. The last three forms let a gateway end it with
+// the admin token, with the key that signed a JWT, or with a change of provider.
 //
 // A browser sends a cookie to every port of a host, so a cookie reads only together with its session's
 // id, which the page keeps where no other origin can see it. SECRET ends with the lock of that id.
@@ -34,8 +34,9 @@ type Cookie string
 
 // The kinds of cookie that a gateway checks before the catalog does.
 const (
-	byAdmin = "admin"
-	byKey   = "key"
+	byAdmin    = "admin"
+	byKey      = "key"
+	byProvider = "provider"
 )
 
 // LockOf returns the end of the SECRET of a cookie that reads together with a session's id.
@@ -86,6 +87,12 @@ func (r *Resolver) ofCookie(ctx context.Context, cookie Cookie) (Principal, erro
 		if err != nil {
 			return who, errKeysUnavailable()
 		}
+	case kind == byProvider && r.cfg.Provider != nil:
+		// The row vouches for the whole text, and so for the name.
+		fingerprint, encodedName, _ := strings.Cut(proof, ".")
+		name, _ := sealEncoding.DecodeString(encodedName)
+		who.Name, who.SignedInAtProvider = string(name), true
+		holds = fingerprint == r.cfg.Provider.fingerprint
 	case kind == byAdmin && r.cfg.Admin.sealed(proof, secret):
 		who.Role = Admin
 		holds, err = r.Works(ctx, who.Token)

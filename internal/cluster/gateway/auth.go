@@ -13,7 +13,10 @@ func (s *Server) authorize(c *call, allowed audience) (err error) {
 	if (allowed == open || c.who.Proof == auth.ByCookie) && s.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")
 	}
-	if allowed == open || allowed == readers {
+	if allowed == readers && s.cfg.RequireSignIn && c.who.Role == auth.Anonymous {
+		return api.Errorf(api.CodeUnauthenticated, auth.TokenHint, "this server answers only those who are signed in")
+	}
+	if allowed < adminReader {
 		return nil
 	}
 	c.who, err = s.auth.Confirm(c.r.Context(), c.who)

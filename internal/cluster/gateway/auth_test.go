@@ -24,8 +24,10 @@ import (
 )
 
 // signIn returns what the page would then send, in the form that call takes.
-func (c *cluster) signIn(token string) []string {
-	answer := c.ok("", "POST session", `{"token": "`+token+`"}`)
+func (c *cluster) signIn(token string) []string { return c.signInWith(`{"token": "` + token + `"}`) }
+
+func (c *cluster) signInWith(body string) []string {
+	answer := c.ok("", "POST session", body)
 	cookie := answer.Cookies()[0]
 	require.True(c, cookie.HttpOnly && cookie.SameSite == http.SameSiteStrictMode)
 	return []string{"Cookie", cookie.Name + "=" + cookie.Value, sessionParameter, answer.Header.Get("Spur-Session")}
@@ -80,7 +82,7 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 	c.ok(root, "PUT teams/o/r", "")
 	for _, route := range routes {
 		line := strings.NewReplacer("{name...}", "o/r", "{name}", "m0").Replace(route.pattern)
-		if route.who == readers {
+		if route.who == readers || route.who == visitors {
 			query := map[string]string{"search": "?q=a", "export": "?q=a", "count": "?q=a", "file": "?repo=o/r&path=a", "tree": "?repo=o/r"}
 			c.refused(api.CodeUnauthenticated, "wrong", line+query[line[strings.LastIndex(line, "/")+1:]], `{"query": "a"}`)
 		}

@@ -51,6 +51,8 @@ type call struct {
 	began   time.Time
 	// who is set before a handler runs. On an open route it is anonymous.
 	who auth.Principal
+	// behindTLS says that users come by HTTPS, whatever this request came by.
+	behindTLS bool
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.

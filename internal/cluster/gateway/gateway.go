@@ -72,8 +72,12 @@ type Config struct {
 	Trees    *tree.Store
 
 	Admin *auth.AdminTokens
-	// JWT is nil unless the code host signs users in.
+	// JWT is nil unless the code host's JWTs are accepted.
 	JWT *auth.JWTVerifier
+	// Provider is nil unless users sign in at one.
+	Provider *auth.Provider
+	// RequireSignIn keeps even public repositories from anonymous callers.
+	RequireSignIn bool
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
 	Names          HostNames
@@ -119,7 +123,9 @@ type audience int
 const (
 	// open routes look at no credentials.
 	open audience = iota
-	// readers are everyone. The catalog then decides what each may see.
+	// visitors are everyone, even where a sign-in is required.
+	visitors
+	// readers are all who may search. The catalog then decides what each may see.
 	readers
 	// adminReader is the admin, by token or by cookie.
 	adminReader
@@ -168,8 +174,9 @@ var routes = []route{
 	{"POST /api/v1/tokens", adminToken, brief, (*Server).createToken},
 	{"DELETE /api/v1/tokens", adminToken, brief, (*Server).revokeTokens},
 
-	{"GET /api/v1/session", readers, brief, (*Server).getSession},
+	{"GET /api/v1/session", visitors, brief, (*Server).getSession},
 	{"POST /api/v1/session", open, brief, (*Server).signIn},
+	{"POST /api/v1/session/start", open, brief, (*Server).startSignIn},
 	{"DELETE /api/v1/session", open, brief, (*Server).signOut},
 
 	{"GET /api/v1/status", adminReader, brief, (*Server).status},
@@ -186,7 +193,7 @@ func New(cfg Config) *Server {
 	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
 	s.teamsRoom, s.lobby = admit.NewRoom(teamsRoomBytes), admit.NewRoom(lobbyBytes)
 	s.writersPlaces = admit.NewRoom(writersCalls)
-	s.auth = auth.NewResolver(auth.Config{Catalog: cfg.Catalog, CatalogTimeout: catalogTimeout, Admin: cfg.Admin, JWT: cfg.JWT})
+	s.auth = auth.NewResolver(auth.Config{Catalog: cfg.Catalog, CatalogTimeout: catalogTimeout, Admin: cfg.Admin, JWT: cfg.JWT, Provider: cfg.Provider})
 	s.newTokens = newTokenChecker(cfg.Catalog)
 	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
@@ -228,6 +235,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 	meter := s.metrics.route(route.pattern)
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
+		c.behindTLS = s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
 		err := s.handle(c, route)
 		if api.HasCode(err, api.CodeUnauthenticated) {
 			s.auth.Forget(c.who)

@@ -15,20 +15,60 @@ func (s *Server) getSession(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.answer(describeSession(who))
+	return c.answer(s.describeSession(who))
 }
 
-func describeSession(who auth.Principal) api.Session {
-	return api.Session{User: who.User, Admin: who.Role == auth.Admin, Push: who.PushOwners}
+func (s *Server) describeSession(who auth.Principal) api.Session {
+	session := api.Session{User: who.User, Name: who.Name, Admin: who.Role == auth.Admin, Push: who.PushOwners, SignInRequired: s.cfg.RequireSignIn}
+	if provider := s.cfg.Provider; provider != nil {
+		session.SignIn = &api.SignInOffer{Provider: provider.Title(), PublicURL: provider.PublicURL()}
+	}
+	return session
 }
 
-// signIn checks a token, and begins a session in place of any that the browser had.
-func (s *Server) signIn(c *call) error {
-	var req api.Token
-	if err := c.decode(&req); err != nil {
+func errNoProvider() error {
+	return api.Errorf(api.CodeNotFound, "Ask Spur's admin for a token.", "this server has no provider to sign in at")
+}
+
+func (s *Server) startSignIn(c *call) error {
+	if s.cfg.Provider == nil {
+		return errNoProvider()
+	}
+	c.endTurn() // A slow provider must hold up no search.
+	begun, err := s.cfg.Provider.Begin(c.r.Context())
+	if err != nil {
 		return err
 	}
-	session, err := s.auth.SessionOfToken(c.r.Context(), req.Token, s.started)
+	return c.answer(begun)
+}
+
+// checkSignIn returns the session that a request's token or code earns.
+func (s *Server) checkSignIn(c *call) (*auth.Session, error) {
+	var req api.SignInRequest
+	if err := c.decode(&req); err != nil {
+		return nil, err
+	}
+	switch {
+	case req == api.SignInRequest{Token: req.Token}:
+		return s.auth.SessionOfToken(c.r.Context(), req.Token, s.started)
+	case req.Token != "":
+		return nil, api.Errorf(api.CodeInvalidRequest, "Send either token, or code, state and pending.", "the body has both a token and a provider's code")
+	case s.cfg.Provider == nil:
+		return nil, errNoProvider()
+	}
+	c.endTurn() // A slow provider must hold up no search.
+	session, err := s.auth.SessionOfCode(c.r.Context(), req)
+	if err != nil {
+		return nil, err
+	}
+	// Every request would refuse someone who isn't on the roster. Refusing them now keeps strangers at a public host from adding rows.
+	c.who, err = s.auth.Confirm(c.r.Context(), session.Who)
+	return session, err
+}
+
+// signIn begins a session in place of any that the browser had.
+func (s *Server) signIn(c *call) error {
+	session, err := s.checkSignIn(c)
 	if err != nil {
 		return err
 	}
@@ -50,7 +90,7 @@ func (s *Server) signIn(c *call) error {
 	}
 	c.w.Header().Set("Spur-Session", session.ID)
 	c.setCookie(string(session.Cookie), int(row.LifeMs/1000))
-	return c.answer(describeSession(session.Who))
+	return c.answer(s.describeSession(session.Who))
 }
 
 // signOut keeps the cookie if it fails, so that it can be tried again.
@@ -70,7 +110,7 @@ func (s *Server) endSession(c *call) error {
 	}
 	hash := auth.Cookie(cookie.Value).Hash()
 	// Anyone can send a cookie, and only a live one is worth an entry in the log.
-	live, err := s.auth.Works(c.r.Context(), hash)
+	live, err := s.isLive(c, hash)
 	if !live {
 		return err
 	}
@@ -78,11 +118,23 @@ func (s *Server) endSession(c *call) error {
 	return err
 }
 
+// isLive reports whether a session works, or would if its user were back on the roster.
+func (s *Server) isLive(c *call, hash auth.TokenHash) (bool, error) {
+	works, err := s.auth.Works(c.r.Context(), hash)
+	if works || err != nil {
+		return works, err
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	owner, err := s.newTokens.ownerOf(ctx, hash[:])
+	return owner.GetLive(), err
+}
+
 func (c *call) clearCookie() { c.setCookie("", -1) }
 
 func (c *call) setCookie(value string, seconds int) {
 	http.SetCookie(c.w, &http.Cookie{
 		Name: auth.CookieName, Value: value, Path: "/api/", MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
-		Secure: c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https",
+		Secure: c.behindTLS || c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https",
 	})
 }

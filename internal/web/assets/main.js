@@ -8,7 +8,8 @@ import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { reposView } from "./repos.js";
 import { searchView } from "./search.js";
-import { claimEntry, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
+import { claimEntry, knownSession, watchSession } from "./session.js";
+import { returnFromProvider, signInFromLink, signInView } from "./signin.js";
 import { statusView } from "./status.js";
 
 /** @typedef {import("./position.js").Position} Position */
@@ -59,6 +60,7 @@ async function render(returning) {
     const dropped = claimEntry(session);
     const params = new URLSearchParams(location.search);
     if (location.pathname === "/") setQuery(params.get("q") ?? "");
+    if (session.required && !session.name) return signInView({ params, session, signal });
     if (dropped) return searchView({ params, session, signal });
     const view = views.get(location.pathname) ?? searchView;
     return view({ params, session, signal, position, snapshot });
@@ -170,7 +172,7 @@ async function followHash(page) {
 history.scrollRestoration = "manual";
 startControls();
 requests.addEventListener("slow", (event) => fill(byId("waiting"), /** @type {CustomEvent<boolean>} */ (event).detail && slowNotice()));
-const badLink = await signInFromLink().then(() => undefined, (error) => failurePage(error, "This link didn't sign you in"));
+const badLink = await signInFromLink().then(returnFromProvider).then(() => undefined, (error) => failurePage(error, "This link didn't sign you in"));
 watchSession(() => {
   savePosition();
   forget();

@@ -37,13 +37,14 @@ export const slowNotice = () => notice("warning", "The server hasn't answered ye
 
 /**
  * @param {unknown} error
- * @param {{retry?: () => unknown, title?: string}} [options] retry repeats what failed, if that is less than the whole view
+ * @param {{retry?: () => unknown, title?: string, serversHint?: boolean}} [options] retry repeats what failed, if that is less than the whole view.
+ *   serversHint says that the server wrote its hint for people.
  */
-export function refusalNotice(error, { retry = retryView, title } = {}) {
+export function refusalNotice(error, { retry = retryView, title, serversHint } = {}) {
   if (!(error instanceof Refusal)) return notice("error", title ?? "Something went wrong", `${error} `, button("Try again", "link", retry));
   const words = wording.get(error.code);
   const sentence = error.message.replace(/^[a-z](?=[a-z]* )/, (first) => first.toUpperCase()).replace(/\.?$/, ". ");
-  const hint = words?.hint ?? error.hint;
+  const hint = serversHint ? error.hint : words?.hint ?? error.hint;
   const element = notice("error", title ?? words?.title ?? "This can't be shown",
     error.code !== "snapshot_expired" && sentence, h("span", { class: "hint" }, hint), suggestionLink(error.suggestion));
   if (["unavailable", "rate_limited"].includes(error.code)) element.append(button("Try again", "link", retry));

@@ -3,13 +3,16 @@
 // All tabs share the cookie, so it can change or end at any time without this page doing anything.
 import { expectSession, Refusal, request, requests, unavailable } from "./api.js";
 import { button, byId, fill, h } from "./dom.js";
-import { notice, refusalNotice, signInLink } from "./notices.js";
+import { notice, signInLink } from "./notices.js";
 
 /**
  * @typedef {object} Session
  * @property {string} id "none" if no one is signed in
  * @property {string} name empty if no one is signed in
+ * @property {string} label what the page calls the user, which others may be called too
  * @property {boolean} admin
+ * @property {API.SignInOffer} [offer]
+ * @property {boolean} required nothing is shown without a sign-in
  * @property {boolean} ended someone was signed in, and no longer is
  */
 
@@ -80,30 +83,30 @@ function storeID(id) {
 }
 
 /** @returns {Promise<Session>} */
-async function askSession() {
-  const id = storedID();
+export async function askSession(id = storedID()) {
   try {
     const { body } = await request(`${endpoint}?session=${id}`);
     /** @type {API.Session} */
-    const { user, admin } = JSON.parse(body);
-    return { id, name: admin ? "admin" : user, admin, ended: false };
+    const { user, admin, name: label, sign_in: offer, sign_in_required: required = false } = JSON.parse(body);
+    const name = admin ? "admin" : user;
+    return { id, name, label: label ?? name, admin, offer, required, ended: false };
   } catch (error) {
-    if (!(error instanceof Refusal) || error.code !== "unauthenticated") throw error;
+    if (!(error instanceof Refusal) || error.code !== "unauthenticated" || id === noSession) throw error;
     // Unless another tab has just signed in, the session has ended.
     if (![id, noSession].includes(storedID())) return askSession();
     storeID(noSession);
-    return { id: noSession, name: "", admin: false, ended: true };
+    return { ...(await askSession(noSession)), ended: true };
   }
 }
 
 /** @param {Session} session */
-function show({ name, admin, ended }) {
-  if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user" }, name), button("Sign out", "link", signOut));
+function show({ name, label, admin, ended }) {
+  if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user", title: name }, label), button("Sign out", "link", signOut));
   else fill(byId("account"), signInLink());
   fill(byId("session"), ended && signedOutNotice());
 }
 
-const signedOutNotice = () => notice("warning", "You are signed out", "Only public repositories are shown. ", signInLink());
+const signedOutNotice = () => notice("warning", "You are signed out", !current?.required && "Only public repositories are shown. ", signInLink());
 
 function recordSignOut() {
   try {
@@ -155,46 +158,12 @@ async function signOut() {
 
 /**
  * Returns the user's name.
- * @param {string} token
+ * @param {API.SignInRequest} json
  */
-async function signIn(token) {
-  const { headers } = await request(endpoint, { method: "POST", json: { token } });
+export async function signIn(json) {
+  const { headers } = await request(endpoint, { method: "POST", json });
   storeID(headers.get("Spur-Session") ?? noSession);
   const { name } = await askSession();
   if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies and storage for this site.");
   return name;
-}
-
-/** Signs in from a link that ends in #token=, and first takes the token out of the address and the history. */
-export async function signInFromLink() {
-  if (!location.hash.startsWith("#token=")) return;
-  const token = location.hash.slice("#token=".length);
-  history.replaceState(null, "", location.pathname + location.search);
-  try {
-    await signIn(decodeURIComponent(token));
-  } catch (error) {
-    // The link of spur up works once. Following it again is no mistake while that session lasts.
-    if (!token.startsWith("spurlink_") || !(await askSession()).admin) throw error;
-  }
-}
-
-/** @type {import("./main.js").View} */
-export async function signInView() {
-  const token = h("input", { id: "token", type: "password", required: "", autocomplete: "off" });
-  const problem = h("div", {});
-  const form = h("form", { class: "card signin" }, h("h1", {}, "Sign in"),
-    h("p", {}, "Paste a Spur token, or a JWT from your code host. Without one you can search public repositories."),
-    h("label", { for: "token" }, "Token"), token, problem, h("button", { class: "primary" }, "Sign in"));
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
-    try {
-      const name = await signIn(token.value.trim());
-      const { afterSignIn = "/", owner } = history.state ?? {};
-      // The place that another user had reached isn't this one's to see.
-      location.replace(!owner || owner.name === name ? afterSignIn : "/");
-    } catch (error) {
-      fill(problem, refusalNotice(error, { retry: () => form.requestSubmit() }));
-    }
-  });
-  return { title: "Sign in", content: form, focus: token };
 }

@@ -138,13 +138,13 @@ func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyR
 // identify says who presents the credentials.
 func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	if len(c.GetTokenHash()) == 0 {
-		return caller{admin: c.GetAdmin(), user: c.GetUser()}, nil
+		return caller{admin: c.GetAdmin(), user: c.GetUser()}, v.checkAccount(c.GetUser())
 	}
 	token := v.liveToken(c.TokenHash, at)
 	if token == nil {
 		return caller{}, ErrNoToken()
 	}
-	return caller{user: token.User, pushOwners: token.PushOwners}, nil
+	return caller{user: token.User, pushOwners: token.PushOwners}, v.checkAccount(token.User)
 }
 
 // ErrNoToken refuses a token that isn't live.

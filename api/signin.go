@@ -1,0 +1,33 @@
+package api
+
+const (
+	// HostUserPrefix begins the name of each user who signs in at a provider. The provider's id for them follows.
+	HostUserPrefix = "host:"
+	// RosterTeam holds those users who may use Spur. The others' tokens, sessions and JWTs are refused.
+	RosterTeam = "host/accounts"
+)
+
+// SignInOffer tells the web page how users sign in.
+type SignInOffer struct {
+	// Provider is its name, such as "Gitea".
+	Provider string `json:"provider"`
+	// PublicURL is Spur's own. A sign-in works only from a page there.
+	PublicURL string `json:"public_url"`
+}
+
+// SignInStart is the answer of POST /api/v1/session/start.
+type SignInStart struct {
+	// URL is the provider's page.
+	URL string `json:"url"`
+	// Pending goes into the SignInRequest, within ten minutes.
+	Pending string `json:"pending"`
+}
+
+// SignInRequest is the body of POST /api/v1/session. It has either a Token or all the rest.
+type SignInRequest struct {
+	Token string `json:"token,omitempty"`
+	// Code and State are those with which the provider sent the user back.
+	Code    string `json:"code,omitempty"`
+	State   string `json:"state,omitempty"`
+	Pending string `json:"pending,omitempty"`
+}

@@ -1,0 +1,86 @@
+package roles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/base/secret"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/gateway"
+)
+
+// identityFlags say how a gateway learns who its callers are.
+type identityFlags struct {
+	jwt              auth.JWTConfig
+	provider         auth.ProviderConfig
+	clientSecretFile string
+	required         bool
+}
+
+func (f *identityFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	// It lets users sign in with the code host's JWTs, with no token from Spur. It is off because it needs that host's keys, and a JWT can't be
+	// revoked. Turn it on if the host issues short-lived ones. Nothing was measured. See journal/rights-in-time.md.
+	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
+	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
+	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
+	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that holds its user's id, which must never be given to anyone else")
+	// It lets users sign in with a click, and with no token. It is off because Spur must first be registered with the provider. Turn it
+	// on for a company. See journal/signing-in.md.
+	flags.StringVar(&f.provider.Kind, "sign-in", "", "the `kind` of provider at which users sign in: gitea, github, gitlab or oidc")
+	flags.StringVar(&f.provider.URL, "sign-in-url", "", "`URL` of that code host, or the issuer of that OIDC provider")
+	flags.StringVar(&f.provider.ClientID, "client-id", "", "Spur's `id` at the provider")
+	flags.StringVar(&f.clientSecretFile, "client-secret-file", "", "`file` with Spur's secret at the provider; changes apply without a restart")
+	// It keeps public repositories from anonymous callers. It is off because public means that anyone may read. Turn it on if
+	// strangers can reach Spur. See journal/signing-in.md.
+	flags.BoolVar(&f.required, "require-sign-in", false, "refuse callers who have neither a token nor a session, even for public repositories")
+	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
+	cmd.MarkFlagsRequiredTogether("sign-in", "sign-in-url", "client-id", "client-secret-file")
+}
+
+// check also reads the client's secret, so that a supervisor finds a missing file before it starts anything.
+func (f *identityFlags) check() error {
+	if f.jwt.KeysURL != "" {
+		if err := f.jwt.Check(); err != nil {
+			return err
+		}
+	}
+	if f.provider.Kind == "" {
+		return nil
+	}
+	if err := f.provider.Check(); err != nil {
+		return err
+	}
+	if f.jwt.KeysURL != "" && (!f.provider.IsIssuer(f.jwt.Issuer) || f.jwt.UserClaim != "sub") {
+		return errors.New("with --sign-in, --jwt-issuer must be --sign-in-url and --jwt-user-claim must be sub, or two people could have one id")
+	}
+	if _, err := secret.Token(f.clientSecretFile); err != nil {
+		return fmt.Errorf("--client-secret-file: %w", err)
+	}
+	return nil
+}
+
+// configure fills in what the flags decide of a gateway's settings.
+func (f *identityFlags) configure(ctx context.Context, p *process, cfg *gateway.Config) (err error) {
+	if err := f.check(); err != nil {
+		return err
+	}
+	cfg.RequireSignIn = f.required
+	if f.provider.Kind != "" {
+		clientSecret, err := secret.FollowToken(f.clientSecretFile)
+		if err != nil {
+			return err
+		}
+		cfg.Provider, err = auth.NewProvider(f.provider, clientSecret, p.Trust.Signer, p.Log)
+		if err != nil {
+			return err
+		}
+	}
+	if f.jwt.KeysURL != "" {
+		cfg.JWT, err = auth.NewJWTVerifier(ctx, f.jwt, p.Log)
+	}
+	return err
+}

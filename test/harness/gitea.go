@@ -1,0 +1,129 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// giteaConfig keeps Gitea to loopback, and gives two repositories a page.
+const giteaConfig = `WORK_PATH = %s
+I_AM_BEING_UNSAFE_RUNNING_AS_ROOT = true
+[server]
+HTTP_ADDR = %s
+HTTP_PORT = %s
+ROOT_URL = http://%s/
+DISABLE_SSH = true
+OFFLINE_MODE = true
+[database]
+DB_TYPE = sqlite3
+SQLITE_JOURNAL_MODE = WAL
+SQLITE_TIMEOUT = 30000
+[security]
+INSTALL_LOCK = true
+[api]
+MAX_RESPONSE_ITEMS = 2
+[webhook]
+ALLOWED_HOST_LIST = loopback
+[cron.update_checker]
+ENABLED = false
+[log]
+LEVEL = Error
+`
+
+// Gitea is a real Gitea process, whose site admin is "boss".
+type Gitea struct {
+	// Token has all of the admin's rights.
+	URL, Token string
+
+	t      testing.TB
+	dir    string
+	server *exec.Cmd
+}
+
+// StartGitea runs Gitea in a folder, or skips the test if there is none on PATH.
+func StartGitea(t testing.TB, dir string) *Gitea {
+	if _, err := exec.LookPath("gitea"); err != nil {
+		t.Skip("needs gitea on PATH")
+	}
+	address := FreeAddress(t)
+	ip, port, _ := net.SplitHostPort(address)
+	require.NoError(t, os.MkdirAll(dir, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "app.ini"), fmt.Appendf(nil, giteaConfig, dir, ip, port, address), 0o600))
+	g := &Gitea{URL: "http://" + address, t: t, dir: dir}
+	g.Run("migrate")
+	g.Run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
+	g.Token = g.Run("admin", "user", "generate-access-token", "--username=boss", "--scopes=all", "--raw")
+	g.start()
+	t.Cleanup(func() { _ = g.server.Wait() }) // The test's context kills it.
+	return g
+}
+
+func (g *Gitea) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(g.t.Context(), "gitea", append([]string{"--config", filepath.Join(g.dir, "app.ini")}, args...)...)
+	cmd.Dir, cmd.Env = g.dir, append(os.Environ(), "GITEA_WORK_DIR="+g.dir)
+	return cmd
+}
+
+// Run runs one of Gitea's commands, and returns the last line of its output. Log lines come before it.
+func (g *Gitea) Run(args ...string) string {
+	out, err := g.command(args...).CombinedOutput()
+	require.NoError(g.t, err, "%s", out)
+	text := strings.TrimSpace(string(out))
+	return text[strings.LastIndex(text, "\n")+1:]
+}
+
+func (g *Gitea) start() {
+	g.server = g.command("web")
+	require.NoError(g.t, g.server.Start())
+	AwaitPort(g.t, strings.TrimPrefix(g.URL, "http://"))
+}
+
+// WhileStopped stops Gitea, calls change, and starts it again.
+func (g *Gitea) WhileStopped(change func()) {
+	require.NoError(g.t, g.server.Process.Kill())
+	_ = g.server.Wait() // It was killed.
+	change()
+	g.start()
+}
+
+// Call sends "METHOD /path" to the API as the admin, and returns the answer, which must be a success.
+func (g *Gitea) Call(route, body string) []byte {
+	g.t.Helper()
+	method, path, _ := strings.Cut(route, " ")
+	return sendJSON(g.t, http.DefaultClient, method, g.URL+"/api/v1"+path, body, http.Header{"Authorization": {"token " + g.Token}})
+}
+
+func sendJSON(t testing.TB, client *http.Client, method, url, body string, header http.Header) []byte {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header = header
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	require.Less(t, response.StatusCode, 300, "%s %s: %s", method, url, answer)
+	return answer
+}
+
+// AwaitPort waits until something listens at an address.
+func AwaitPort(t testing.TB, address string) {
+	Eventually(t, address, func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			err = conn.Close()
+		}
+		return err
+	})
+}
