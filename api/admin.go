@@ -76,6 +76,8 @@ type Status struct {
 	// ReindexBytes of content to go. A shard is missing from answers until one of its replicas is done.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
+	// Replicas is how many each shard is to have.
+	Replicas int `json:"replicas"`
 	// Outage means that over half of the machines are down. Their replicas aren't rebuilt unless they are drained.
 	Outage bool `json:"outage"`
 	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
@@ -161,6 +163,12 @@ type SlowQuery struct {
 	// Caller is "admin", "user:NAME" or "address:IP".
 	Caller string `json:"caller"`
 	Work   Work   `json:"work"`
+}
+
+// Shape is PATCH /api/v1/cluster, and its answer.
+type Shape struct {
+	// Replicas is how many each shard is to have.
+	Replicas int `json:"replicas"`
 }
 
 // DrainRequest is POST /api/v1/machines/{name}/drain, and its answer. Shards move off a draining machine.

@@ -401,6 +401,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/cluster:
+    patch:
+      operationId: resize
+      summary: Change how many replicas each shard has
+      security: [{admin: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Shape"}}}
+      responses:
+        "200":
+          description: Replicas are now built or dropped. The status shows the progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Shape"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/machines/{name}/drain:
     post:
       operationId: drain
@@ -1003,6 +1017,7 @@ components:
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
         reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Each is missing from answers until one of its replicas is done."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
+        replicas: {type: integer, description: How many each shard is to have.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
@@ -1064,6 +1079,10 @@ components:
         visible: {type: integer}
         snapshot_horizon: {type: integer}
         object_horizon: {type: integer}
+    Shape:
+      type: object
+      required: [replicas]
+      properties: {replicas: {type: integer, minimum: 1, maximum: 3, description: No more than there are machines that aren't drained.}}
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}

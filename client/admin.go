@@ -112,6 +112,11 @@ func (c *Client) Status(ctx context.Context) (*api.Status, error) {
 	return call[api.Status](ctx, c, request{method: http.MethodGet, path: "status"}, nil)
 }
 
+// Resize changes the cluster's shape. Replicas are then built or dropped in the background.
+func (c *Client) Resize(ctx context.Context, shape api.Shape) error {
+	return do[api.Shape](ctx, c, request{method: http.MethodPatch, path: "cluster", once: true}, shape)
+}
+
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
 	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)

@@ -70,3 +70,14 @@ rule counts machines that are *down*, and `--rebuild-after` starts anew when the
 Its map named the old machines, so new ones served nothing until those were lost or drained. With the rule above that could be never. The replicas
 of an earlier generation are useless anyway, so a restore now empties the map. A recovery in place keeps it: it may have fewer machines than `--min-nodes`,
 and would wait for ever.
+
+## Changing the number of replicas
+
+`SetShape` only changes the number that repair works towards. That keeps every shard served, but cuts runs short, since each process builds four at a time wherever they are lacking.
+On 12 simulated processes, going from 2 replicas to 3 left a search with 7 calls, where it had 6 and a new cluster has 4. Going on to 1 and back to 2 left 10. Nothing joins such runs yet.
+
+## Where zones and weights would go
+
+Neither is built. A zone's limit belongs in `mayTake`, which must disregard the replica that is leaving, or two zones allow no move. `keepers` needs the same limit, so that a cluster which
+is given zones repairs itself. A dead zone must count until it is drained, so its last process can't be forgotten. Weights belong in `fairShare` and `isFuller`, and in the first deal.
+`nodeChanges` copies a process field by field, and would drop both.

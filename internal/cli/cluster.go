@@ -14,12 +14,11 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
-	// drainPoll is short beside the time that moving a shard takes.
-	drainPoll = 500 * time.Millisecond
+	// movePoll is short beside the time that moving a shard takes.
+	movePoll = 500 * time.Millisecond
 	// statusTimeout outlasts the gateway's own wait for the catalogs.
 	statusTimeout = 10 * time.Second
 )
@@ -53,6 +52,7 @@ func statusCommand() *cobra.Command {
 func printStatus(w io.Writer, s *api.Status) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
+	table.row("replicas", fmt.Sprintf("%d of each shard", s.Replicas))
 	if s.Outage {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}
@@ -193,18 +193,8 @@ func drainCommand() *cobra.Command {
 		if err != nil || !*await {
 			return err
 		}
-		return awaitDrained(cmd.Context(), c, args[0])
+		return awaitStatus(cmd.Context(), c, func(status *api.Status) bool {
+			return !slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == args[0] && m.Shards > 0 })
+		})
 	})
-}
-
-func awaitDrained(ctx context.Context, c *client.Client, machine string) error {
-	for {
-		status, err := c.Status(ctx)
-		if err != nil || !slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == machine && m.Shards > 0 }) {
-			return err
-		}
-		if !wait.Sleep(ctx, drainPoll) {
-			return ctx.Err()
-		}
-	}
 }

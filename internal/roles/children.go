@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 )
 
@@ -33,11 +34,8 @@ type shape struct {
 	Nodes    int `json:"nodes"`
 }
 
-// These bound the map, which every gateway holds and the leader goes through for each entry.
-const (
-	maxShards   = 1 << 16
-	maxReplicas = 3
-)
+// maxShards bounds the map, which every gateway holds and the leader goes through for each entry.
+const maxShards = 1 << 16
 
 func (s shape) validate() error {
 	switch {
@@ -45,8 +43,8 @@ func (s shape) validate() error {
 		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
 	case s.Nodes < 1:
 		return errors.New("a cluster needs at least 1 shard process")
-	case s.Replicas < 1 || s.Replicas > maxReplicas:
-		return fmt.Errorf("--replicas must be from 1 to %d", maxReplicas)
+	case s.Replicas < 1 || s.Replicas > limits.Replicas:
+		return fmt.Errorf("--replicas must be from 1 to %d", limits.Replicas)
 	}
 	return nil
 }

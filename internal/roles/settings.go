@@ -45,7 +45,7 @@ type settings struct {
 func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Shards, "shards", 4, "number of shards, fixed at the first run")
 	flags.IntVar(&s.Nodes, "nodes", 4, "number of shard processes")
-	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, fixed at the first run")
+	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, at the first run; spur resize changes it")
 	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
 	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
@@ -112,7 +112,7 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	case s.Nodes < last.Replicas:
 		return fmt.Errorf("%d replicas, which need as many --nodes", last.Replicas)
 	case s.Replicas != last.Replicas && min(s.Replicas, s.Nodes) != last.Replicas:
-		return fmt.Errorf("--replicas %d, which can't change", last.Replicas)
+		return fmt.Errorf("--replicas %d, which only `spur resize` changes", last.Replicas)
 	case s.EtcdMembers != last.EtcdMembers:
 		return fmt.Errorf("--etcd-members %d, which can't change", last.EtcdMembers)
 	case s.Store != last.Store:

@@ -660,14 +660,16 @@ func (x *LogTail) GetLeader() string {
 	return ""
 }
 
-// Cluster is fixed when the log begins, but for its generation.
+// Cluster is fixed when the log begins, but for its generation and replicas.
 type Cluster struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Shards   uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Replicas uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The id of the latest recovery, or zero. With id it names the history: see Cluster.History.
-	Generation    uint64 `protobuf:"fixed64,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"fixed64,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A SetShape has been applied, so the flags that began the cluster may be out of date.
+	Resized       bool `protobuf:"varint,5,opt,name=resized,proto3" json:"resized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *Cluster) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Cluster) GetResized() bool {
+	if x != nil {
+		return x.Resized
+	}
+	return false
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same on each retry, so that a retry finds its own result.
@@ -753,6 +762,7 @@ type Command struct {
 	//	*Command_ReportLostEntry
 	//	*Command_ReportSync
 	//	*Command_RetireSync
+	//	*Command_SetShape
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -969,6 +979,15 @@ func (x *Command) GetRetireSync() *RetireSync {
 	return nil
 }
 
+func (x *Command) GetSetShape() *SetShape {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetShape); ok {
+			return x.SetShape
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1090,6 +1109,10 @@ type Command_RetireSync struct {
 	RetireSync *RetireSync `protobuf:"bytes,151,opt,name=retire_sync,json=retireSync,proto3,oneof"`
 }
 
+type Command_SetShape struct {
+	SetShape *SetShape `protobuf:"bytes,13,opt,name=set_shape,json=setShape,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1123,6 +1146,8 @@ func (*Command_ReportLostEntry) isCommand_Kind() {}
 func (*Command_ReportSync) isCommand_Kind() {}
 
 func (*Command_RetireSync) isCommand_Kind() {}
+
+func (*Command_SetShape) isCommand_Kind() {}
 
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
@@ -3706,6 +3731,51 @@ func (x *Damage) GetFirstLost() uint64 {
 	return 0
 }
 
+// SetShape changes the Cluster. The leader then adds or drops replicas.
+type SetShape struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetShape) Reset() {
+	*x = SetShape{}
+	mi := &file_log_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetShape) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetShape) ProtoMessage() {}
+
+func (x *SetShape) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
+func (*SetShape) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *SetShape) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type Drain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
@@ -3716,7 +3786,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3798,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3811,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Drain) GetMachine() string {
@@ -3773,7 +3843,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3855,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3868,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Node) GetName() string {
@@ -3850,7 +3920,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3932,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3945,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -3919,7 +3989,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4001,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4014,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4002,7 +4072,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4084,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4097,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -4166,7 +4236,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4248,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4261,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -4242,7 +4312,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4324,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4337,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4306,7 +4376,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4388,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4401,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -4383,7 +4453,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4465,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4478,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -4490,7 +4560,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4572,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4585,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -4651,7 +4721,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4733,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4746,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -4974,7 +5044,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5056,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5069,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -5132,7 +5202,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5214,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5227,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -5184,7 +5254,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5266,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5209,7 +5279,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -5238,7 +5308,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5250,7 +5320,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5333,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -5298,7 +5368,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5380,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5393,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -5378,7 +5448,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5460,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5473,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Blob) GetId() []byte {
@@ -5497,14 +5567,15 @@ const file_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trecovered\x18\a \x01(\x04R\trecovered\x12#\n" +
 	"\raccepted_loss\x18\b \x01(\bR\facceptedLoss\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\"m\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\"\x87\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x06R\n" +
-	"generation\"\xb0\t\n" +
+	"generation\x12\x18\n" +
+	"\aresized\x18\x05 \x01(\bR\aresized\"\xdf\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -5529,7 +5600,8 @@ const file_log_proto_rawDesc = "" +
 	"\vreport_sync\x18\x96\x01 \x01(\v2\x10.spur.ReportSyncH\x00R\n" +
 	"reportSync\x124\n" +
 	"\vretire_sync\x18\x97\x01 \x01(\v2\x10.spur.RetireSyncH\x00R\n" +
-	"retireSync\x12'\n" +
+	"retireSync\x12-\n" +
+	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -5768,7 +5840,9 @@ const file_log_proto_rawDesc = "" +
 	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\x12!\n" +
 	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\x12\x1d\n" +
 	"\n" +
-	"first_lost\x18\x05 \x01(\x04R\tfirstLost\"=\n" +
+	"first_lost\x18\x05 \x01(\x04R\tfirstLost\"&\n" +
+	"\bSetShape\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +
@@ -5949,7 +6023,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -5991,31 +6065,32 @@ var file_log_proto_goTypes = []any{
 	(*LostPush)(nil),         // 37: spur.LostPush
 	(*MarkShardRepos)(nil),   // 38: spur.MarkShardRepos
 	(*Damage)(nil),           // 39: spur.Damage
-	(*Drain)(nil),            // 40: spur.Drain
-	(*Node)(nil),             // 41: spur.Node
-	(*Placement)(nil),        // 42: spur.Placement
-	(*StandIn)(nil),          // 43: spur.StandIn
-	(*Repo)(nil),             // 44: spur.Repo
-	(*Embargo)(nil),          // 45: spur.Embargo
-	(*ReaderList)(nil),       // 46: spur.ReaderList
-	(*Hold)(nil),             // 47: spur.Hold
-	(*Push)(nil),             // 48: spur.Push
-	(*PushRow)(nil),          // 49: spur.PushRow
-	(*Meta)(nil),             // 50: spur.Meta
-	(*Update)(nil),           // 51: spur.Update
-	(*AccessChange)(nil),     // 52: spur.AccessChange
-	(*ListOwner)(nil),        // 53: spur.ListOwner
-	(*Slice)(nil),            // 54: spur.Slice
-	(*Op)(nil),               // 55: spur.Op
-	(*Blob)(nil),             // 56: spur.Blob
-	(*ReportSync)(nil),       // 57: spur.ReportSync
-	(*RetireSync)(nil),       // 58: spur.RetireSync
+	(*SetShape)(nil),         // 40: spur.SetShape
+	(*Drain)(nil),            // 41: spur.Drain
+	(*Node)(nil),             // 42: spur.Node
+	(*Placement)(nil),        // 43: spur.Placement
+	(*StandIn)(nil),          // 44: spur.StandIn
+	(*Repo)(nil),             // 45: spur.Repo
+	(*Embargo)(nil),          // 46: spur.Embargo
+	(*ReaderList)(nil),       // 47: spur.ReaderList
+	(*Hold)(nil),             // 48: spur.Hold
+	(*Push)(nil),             // 49: spur.Push
+	(*PushRow)(nil),          // 50: spur.PushRow
+	(*Meta)(nil),             // 51: spur.Meta
+	(*Update)(nil),           // 52: spur.Update
+	(*AccessChange)(nil),     // 53: spur.AccessChange
+	(*ListOwner)(nil),        // 54: spur.ListOwner
+	(*Slice)(nil),            // 55: spur.Slice
+	(*Op)(nil),               // 56: spur.Op
+	(*Blob)(nil),             // 57: spur.Blob
+	(*ReportSync)(nil),       // 58: spur.ReportSync
+	(*RetireSync)(nil),       // 59: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	7,  // 1: spur.Batch.commands:type_name -> spur.Command
-	41, // 2: spur.Batch.nodes:type_name -> spur.Node
-	42, // 3: spur.Batch.placements:type_name -> spur.Placement
+	42, // 2: spur.Batch.nodes:type_name -> spur.Node
+	43, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
 	37, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
@@ -6030,51 +6105,52 @@ var file_log_proto_depIdxs = []int32{
 	24, // 15: spur.Command.accept:type_name -> spur.Accept
 	28, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
 	32, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	40, // 18: spur.Command.drain:type_name -> spur.Drain
+	41, // 18: spur.Command.drain:type_name -> spur.Drain
 	21, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
 	18, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
 	35, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
 	38, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	34, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	33, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	57, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
-	58, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
-	8,  // 27: spur.Command.precondition:type_name -> spur.Precondition
-	11, // 28: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 29: spur.Result.awaited:type_name -> spur.AwaitedPush
-	14, // 30: spur.SetRepo.readers:type_name -> spur.Readers
-	13, // 31: spur.SetRepo.origin:type_name -> spur.Origin
-	13, // 32: spur.FormerName.origin:type_name -> spur.Origin
-	20, // 33: spur.Roster.draft:type_name -> spur.RosterDraft
-	25, // 34: spur.Accept.commit:type_name -> spur.Commit
-	27, // 35: spur.Accept.bundles:type_name -> spur.BundleRef
-	13, // 36: spur.Accept.origin:type_name -> spur.Origin
-	26, // 37: spur.Commit.tree:type_name -> spur.Run
-	26, // 38: spur.MoveTree.tree:type_name -> spur.Run
-	30, // 39: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	29, // 40: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	30, // 41: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	29, // 42: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	43, // 43: spur.Placement.stand_ins:type_name -> spur.StandIn
-	25, // 44: spur.Repo.acknowledged:type_name -> spur.Commit
-	25, // 45: spur.Repo.indexed:type_name -> spur.Commit
-	13, // 46: spur.Repo.origin:type_name -> spur.Origin
-	27, // 47: spur.Push.bundles:type_name -> spur.BundleRef
-	48, // 48: spur.PushRow.push:type_name -> spur.Push
-	25, // 49: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 50: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 51: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 52: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	53, // 53: spur.Update.lists:type_name -> spur.ListOwner
-	52, // 54: spur.Update.access:type_name -> spur.AccessChange
-	48, // 55: spur.Update.accepted:type_name -> spur.Push
-	55, // 56: spur.Slice.ops:type_name -> spur.Op
-	56, // 57: spur.Slice.blobs:type_name -> spur.Blob
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	58, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
+	59, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
+	40, // 27: spur.Command.set_shape:type_name -> spur.SetShape
+	8,  // 28: spur.Command.precondition:type_name -> spur.Precondition
+	11, // 29: spur.Result.refusal:type_name -> spur.Refusal
+	10, // 30: spur.Result.awaited:type_name -> spur.AwaitedPush
+	14, // 31: spur.SetRepo.readers:type_name -> spur.Readers
+	13, // 32: spur.SetRepo.origin:type_name -> spur.Origin
+	13, // 33: spur.FormerName.origin:type_name -> spur.Origin
+	20, // 34: spur.Roster.draft:type_name -> spur.RosterDraft
+	25, // 35: spur.Accept.commit:type_name -> spur.Commit
+	27, // 36: spur.Accept.bundles:type_name -> spur.BundleRef
+	13, // 37: spur.Accept.origin:type_name -> spur.Origin
+	26, // 38: spur.Commit.tree:type_name -> spur.Run
+	26, // 39: spur.MoveTree.tree:type_name -> spur.Run
+	30, // 40: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	29, // 41: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	30, // 42: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	29, // 43: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	44, // 44: spur.Placement.stand_ins:type_name -> spur.StandIn
+	25, // 45: spur.Repo.acknowledged:type_name -> spur.Commit
+	25, // 46: spur.Repo.indexed:type_name -> spur.Commit
+	13, // 47: spur.Repo.origin:type_name -> spur.Origin
+	27, // 48: spur.Push.bundles:type_name -> spur.BundleRef
+	49, // 49: spur.PushRow.push:type_name -> spur.Push
+	25, // 50: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 51: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 52: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 53: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	54, // 54: spur.Update.lists:type_name -> spur.ListOwner
+	53, // 55: spur.Update.access:type_name -> spur.AccessChange
+	49, // 56: spur.Update.accepted:type_name -> spur.Push
+	56, // 57: spur.Slice.ops:type_name -> spur.Op
+	57, // 58: spur.Slice.blobs:type_name -> spur.Blob
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6102,6 +6178,7 @@ func file_log_proto_init() {
 		(*Command_ReportLostEntry)(nil),
 		(*Command_ReportSync)(nil),
 		(*Command_RetireSync)(nil),
+		(*Command_SetShape)(nil),
 	}
 	file_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_log_proto_msgTypes[32].OneofWrappers = []any{}
@@ -6111,7 +6188,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -221,7 +221,7 @@ func TestUpRefusesWhatItCannotDoAndLosesNothing(t *testing.T) {
 	require.NoError(t, c.Stop(syscall.SIGTERM))
 
 	refused("--shards 2, which can't change", "--shards", "8")
-	refused("--replicas 2, which can't change", "--replicas", "1")
+	refused("--replicas 2, which only `spur resize` changes", "--replicas", "1")
 	refused("need as many --nodes", "--nodes", "1")
 	refused("--etcd-members 1, which can't change", "--etcd-members", "3")
 	refused("--store", "--store", t.TempDir())
@@ -282,4 +282,28 @@ func TestAChildWhosePortIsTakenGetsAnother(t *testing.T) {
 			push(t, c.URL, c.AdminToken, "after")
 		})
 	}
+}
+
+func TestResizeChangesTheReplicasAndOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "4", "--nodes", "2", "--replicas", "1")
+	push(t, c.URL, c.AdminToken, "needle")
+	spur := func(args ...string) harness.Output {
+		return harness.Run(t, c.AdminToken, append(args, "--server", c.URL)...)
+	}
+	require.Contains(t, spur("resize", "--replicas", "3").Stderr, "the cluster has 2")
+	require.Contains(t, spur("resize", "--replicas", "0").Stderr, "from 1 to 3")
+	require.NotZero(t, harness.Run(t, "not-the-admin", "resize", "--replicas", "2", "--server", c.URL).ExitCode)
+	require.Contains(t, spur("status").Stdout, "1 of each shard")
+
+	require.Equal(t, harness.Output{}, spur("resize", "--replicas", "2", "--wait"))
+	for _, machine := range harness.AwaitSettled(t, c.Admin).Machines {
+		require.Equal(t, 4, machine.Shards)
+	}
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	c.Start()
+	require.Contains(t, spur("status").Stdout, "2 of each shard")
+
+	require.Equal(t, harness.Output{}, spur("resize", "--replicas", "1", "--wait"))
+	awaitFound(t, c.URL, c.AdminToken, "needle")
 }

@@ -74,3 +74,6 @@ const (
 	// StallTime is how long a client may neither send nor receive in the middle of a body.
 	StallTime = 2 * time.Minute
 )
+
+// Replicas is the most that a shard may have. It bounds the map, which every gateway holds.
+const Replicas = 3

@@ -219,6 +219,7 @@ func (s *Server) runReplica(running context.Context) error {
 			continue
 		}
 		if s.live.Swap(r) == nil {
+			r.warnOfShape(st.Meta().Cluster)
 			_ = os.RemoveAll(s.discardedDir()) // It only takes room.
 		}
 	}

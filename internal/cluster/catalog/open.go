@@ -21,7 +21,7 @@ import (
 
 var (
 	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery, or followed an old copy of etcd")
-	errOtherShape   = errors.New("--shards and --replicas can't change")
+	errOtherShape   = errors.New("flags can't change a cluster's shape")
 	errNoSeed       = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
 )
 
@@ -43,13 +43,19 @@ func (s *Server) open(ctx context.Context) (st *state.State, founding bool, err 
 	return st, founding, nil
 }
 
-// checkShape refuses flags that disagree with a cluster, which is nil until it has begun.
+// checkShape refuses flags that disagree with a cluster, which is nil until it has begun. A resize must stop no catalog, so after one they only get warnOfShape.
 func (c *Config) checkShape(cluster *wire.Cluster) error {
 	shards := cluster.Serving().Len()
-	if cluster == nil || shards == int(c.Shards) && cluster.Replicas == c.Replicas {
+	if cluster == nil || shards == int(c.Shards) && (cluster.Resized || cluster.Replicas == c.Replicas) {
 		return nil
 	}
 	return fmt.Errorf("%w: give this cluster's, which are --shards %d --replicas %d", errOtherShape, shards, cluster.Replicas)
+}
+
+func (c *Config) warnOfShape(cluster *wire.Cluster) {
+	if cluster.Replicas != c.Replicas {
+		slog.Warn("--replicas has no effect, since `spur resize` has set another number", "flag", c.Replicas, "cluster", cluster.Replicas)
+	}
 }
 
 // prepareLog lets an empty log stay so only if the store is unused. It fills one from a recovery's seed.

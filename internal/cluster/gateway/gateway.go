@@ -180,6 +180,7 @@ var routes = []route{
 	{"DELETE /api/v1/session", open, brief, (*Server).signOut},
 
 	{"GET /api/v1/status", adminReader, brief, (*Server).status},
+	{"PATCH /api/v1/cluster", adminToken, brief, (*Server).resize},
 	{"POST /api/v1/machines/{name}/drain", adminToken, brief, (*Server).drainMachine},
 	{"POST /api/v1/verify", adminToken, brief, (*Server).verify},
 	{"GET /healthz", open, probe, (*Server).healthz},

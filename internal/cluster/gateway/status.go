@@ -63,6 +63,7 @@ func (s *Server) status(c *call) error {
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
 		},
 	}
+	status.Replicas = int(now.Cluster.GetReplicas())
 	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
@@ -75,6 +76,17 @@ func (s *Server) status(c *call) error {
 		})
 	}
 	return c.answer(status)
+}
+
+func (s *Server) resize(c *call) error {
+	var shape api.Shape
+	if err := c.decode(&shape); err != nil {
+		return err
+	}
+	if shape.Replicas < 1 || shape.Replicas > limits.Replicas {
+		return api.Errorf(api.CodeInvalidRequest, `Send a body such as {"replicas": 2}.`, "replicas must be from 1 to %d", limits.Replicas)
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Replicas: uint32(shape.Replicas)}}}, shape)
 }
 
 func (s *Server) drainMachine(c *call) error {

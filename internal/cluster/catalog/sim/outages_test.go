@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/wire"
@@ -147,11 +148,11 @@ func (f *fleet) calls() int {
 	return len(asked)
 }
 
-// requireEven checks that every shard has just its two replicas, and that the hosts which are up share them evenly.
+// requireEven checks that every shard has just its replicas, and that the hosts which are up share them evenly.
 func (f *fleet) requireEven() {
 	f.t.Helper()
 	for _, p := range f.layout().Placements {
-		require.Len(f.t, p.Nodes, 2)
+		require.Len(f.t, p.Nodes, int(f.meta().Cluster.Replicas))
 		require.Empty(f.t, p.Leaving)
 	}
 	require.Equal(f.t, f.meta().Cluster.Shards, f.status().Replicated)
@@ -306,7 +307,7 @@ func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
 			for range 25 {
 				first := random.IntN(len(f.hosts))
 				some := f.hosts[first : first+1+random.IntN(len(f.hosts)-first)]
-				switch random.IntN(9) {
+				switch random.IntN(10) {
 				case 0, 1:
 					setDown(true, some...)
 				case 2, 3:
@@ -321,6 +322,8 @@ func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
 					some[0].broken = true
 				case 8:
 					f.restartCatalog(false)
+				case 9:
+					f.send(setReplicas(1 + random.Uint32N(3)))
 				}
 				f.step(random.IntN(lossSteps + 10))
 			}
@@ -332,4 +335,24 @@ func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
 			f.requireEven()
 		})
 	}
+}
+
+func TestReplicasAreAddedAndDroppedWhileEveryShardServes(t *testing.T) {
+	f := newFleet(t, 12, 120, 100)
+	for _, replicas := range []uint32{3, 1, 2} {
+		require.Empty(t, f.run(setReplicas(replicas)))
+		for range 100 {
+			f.step(1)
+			require.EqualValues(t, 120, f.status().Serving)
+		}
+		f.requireEven()
+		t.Logf("%d replicas: %d calls", replicas, f.calls())
+	}
+	f.drain(true, f.hosts[2:]...)
+	require.Equal(t, api.CodeInvalidRequest, f.run(setReplicas(3)))
+	require.EqualValues(t, 2, f.meta().Cluster.Replicas)
+}
+
+func setReplicas(replicas uint32) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Replicas: replicas}}}
 }

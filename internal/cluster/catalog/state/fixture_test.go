@@ -22,7 +22,8 @@ func useNewestFormat(h *history) {
 	lost := &wire.CheckpointFile{Name: "lost", Parts: []string{h.newObject("part")}}
 	h.commit(1, lost)
 	h.commitKeeping(1, lost.ID())
-	h.write(&wire.Batch{}, setPublic("five/r"))
+	h.write(&wire.Batch{Nodes: []*wire.Node{{Name: "five", Machine: "five"}}}, setPublic("five/r"))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Replicas: 1}}})
 	h.publish(h.push("five/r", "c1", 0))
 	h.write(&wire.Batch{}, setOrigin("five/r", everyDetail))
 	h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "five", Failing: []*wire.SyncFailure{{Name: "five/r", Error: "down"}}}, "five/r"))

@@ -78,6 +78,22 @@ func (t *txn) forgetPlacement() {
 	}
 }
 
+func (t *txn) setShape(c *wire.SetShape) *api.Error {
+	machines := map[string]bool{}
+	for _, node := range t.layout.Nodes {
+		if !node.Draining {
+			machines[node.Machine] = true
+		}
+	}
+	if int(c.Replicas) > len(machines) {
+		return api.Errorf(api.CodeInvalidRequest, "Add machines first. Those that are drained don't count.",
+			"%d replicas need as many machines, and the cluster has %d", c.Replicas, len(machines))
+	}
+	t.meta.Cluster.Replicas, t.meta.Cluster.Resized = c.Replicas, true
+	t.changeLayout()
+	return nil
+}
+
 func (t *txn) drain(c *wire.Drain) *api.Error {
 	found := false
 	for _, node := range t.layout.Nodes {

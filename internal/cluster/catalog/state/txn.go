@@ -178,6 +178,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.reportSync(kind.ReportSync)
 	case *wire.Command_RetireSync:
 		return t.retireSync(kind.RetireSync)
+	case *wire.Command_SetShape:
+		return t.setShape(kind.SetShape)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:
