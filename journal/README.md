@@ -87,6 +87,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
 | [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
+| [breaking-the-rules](breaking-the-rules.md) | What held, and what broke, when the rules for folders, stores and healing were tried by one who hadn't written them |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
 | [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |

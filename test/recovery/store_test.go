@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -187,7 +188,15 @@ func TestACopyWithAFileThatIsCutShortIsRefusedAndTheOriginalStillServes(t *testi
 		}
 		require.Contains(t, fail(t, "adopt-store", "--data", c.Dir), "lacks the end of", kind)
 	}
-	require.Contains(t, refusal(t, c.Dir), "lacks the end of")
+	c.Launch() // It may answer searches until it has listed the copy.
+	harness.Eventually(t, "the catalog to refuse the copy", func(context.Context) error {
+		log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
+		if !regexp.MustCompile("refusing to start.*lacks the end of").Match(log) {
+			return errors.Join(err, errors.New("it hasn't said so"))
+		}
+		return nil
+	})
+	c.Crash()
 
 	require.NoError(t, os.RemoveAll(store))
 	require.NoError(t, os.Rename(original, store))
