@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -40,7 +39,7 @@ func onTrial(cmd *cobra.Command, processes int, run func(cmd *cobra.Command, t *
 			return err
 		}
 		defer os.RemoveAll(t.Dir)
-		t.Binary, t.Corpus, t.Seed = args[0], c, rand.Uint64()
+		t.Binary, t.Corpus = args[0], c
 		t.Out, t.Progress = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		cmd.PrintErrf("until the end, the cluster's data and logs are in %s\n", t.Dir)
 		return run(cmd, t, args[1:])

@@ -24,10 +24,10 @@ type Trial struct {
 	// Binary is the spur to measure, and Dir an empty folder for its data and logs.
 	Binary, Dir       string
 	Shards, Processes int
-	Corpus            *corpus.Corpus
+	// Corpus has the traffic's seed too, so that two builds can be given the same requests.
+	Corpus *corpus.Corpus
 	// Traffic has the length of one phase.
 	Traffic load.Traffic
-	Seed    uint64
 	// Out gets a row for each phase.
 	Out, Progress io.Writer
 }
@@ -41,7 +41,7 @@ func (t *Trial) loadCorpus(ctx context.Context, host *load.Host) (*load.Player, 
 	if _, err := host.Settle(ctx, true); err != nil {
 		return nil, err
 	}
-	return load.NewPlayer(ctx, host, load.Part{}, t.Seed, t.Progress)
+	return load.NewPlayer(ctx, host, load.Part{}, t.Corpus.Seed, t.Progress)
 }
 
 // phase is a stretch of traffic that gets a row of its own.
