@@ -61,6 +61,10 @@ Bugs have [an index of their own](bugs/README.md).
 | **A search across the cluster** | |
 | [missing-or-late](missing-or-late.md) | When a shard that hasn't answered is called missing, and when the gateway has run out of time |
 | [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed |
+| [width-benchmark](width-benchmark.md) | How one machine collapses as 1,000 processes did |
+| [owners-of-ranges](owners-of-ranges.md) | How gateways share a wide search's packets, and what each step gained |
+| [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
+| [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |

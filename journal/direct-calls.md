@@ -122,4 +122,4 @@ Next we would space a gateway's pushes while its own searches are slow, and let 
 ## What is left
 
 A gateway's packets grow with the number of processes. At 1,000 machines it has five times as many for each search, and a departure's wait is capped at 25 ms. That has not been run.
-The gateways that own ranges are the next thing to try there.
+The gateways that own ranges are the next thing to try there, and [have since been built](owners-of-ranges.md).

@@ -50,3 +50,10 @@ For a page that lacks only a few hits, no sample is enough, and only all of the 
 
 **Cost.** A refusal at the deadline takes one more brief round, of up to 25 ms on the caller's share of the cores. A hopeless query with a few scattered matches ends with `budget` a little more often, since any hit in the sample forbids its refusal.
 Where cores are shared, a light caller's costly search gives way less to others' ordinary ones; that wasn't timed.
+
+**Later: no refusal without the whole sample** (3006e58f). Of the two errors, only the false refusal breaks the API, which lets an overloaded cluster cut any search short. So the sample no longer shrinks with the machine.
+Its share is 4/*n* of the files, for a page that lacks *n* hits, and one that the clock cuts short proves nothing. To leave it the time, a search makes it as soon as its own speed shows that it can't finish the third.
+In the model, the late page is now refused at no speed from a 6th to a 100th, nor is the page of one file, and a hopeless search is still refused at a 24th. That wasn't repeated on real busy cores.
+A whole sample also makes the trial needless for an estimate of eight times the limit, so the overtime beside a silent shard went.
+
+The price is that a hopeless search with a small `limit`, or on a machine that hardly runs, ends with `budget` more often. `TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` stays marked: by the argument above, it can't pass within the timeout.

@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/fanout/fanouttest"
 	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const (
@@ -231,6 +232,7 @@ var ownerFaults = map[string]func(*wideCluster, *wideGateway){
 }
 
 func TestOwnersAnswerAsDirectCallsDo(t *testing.T) {
+	tier.Integration(t)
 	// These are in the searcher's own range, and in those of two other gateways.
 	strikePairs := func(strike func(*way)) func(*wideCluster) {
 		return func(c *wideCluster) {
