@@ -8,16 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/internal/base/secret"
+	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/gateway"
 )
 
-// identityFlags say how a gateway learns who its callers are.
+// identityFlags say how a gateway learns who its callers are, and whether it records what they do.
 type identityFlags struct {
 	jwt              auth.JWTConfig
 	provider         auth.ProviderConfig
 	clientSecretFile string
 	required         bool
+	auditLog         string
 }
 
 func (f *identityFlags) add(cmd *cobra.Command) {
@@ -37,12 +39,18 @@ func (f *identityFlags) add(cmd *cobra.Command) {
 	// It keeps public repositories from anonymous callers. It is off because public means that anyone may read. Turn it on if
 	// strangers can reach Spur. See journal/signing-in.md.
 	flags.BoolVar(&f.required, "require-sign-in", false, "refuse callers who have neither a token nor a session, even for public repositories")
+	// It tells who read what. It is off because it keeps users' queries, needs a disk, and stops reads if that fills. Turn it on where
+	// access must be accounted for. See journal/audit-log.md.
+	flags.StringVar(&f.auditLog, "audit-log", "", "`file` to which reads, sign-ins and changes of access are appended; reads fail if it can't be written")
 	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
 	cmd.MarkFlagsRequiredTogether("sign-in", "sign-in-url", "client-id", "client-secret-file")
 }
 
-// check also reads the client's secret, so that a supervisor finds a missing file before it starts anything.
+// check also opens the files, so that a supervisor finds a missing one before it starts anything.
 func (f *identityFlags) check() error {
+	if _, err := f.openAuditLog(); err != nil {
+		return err
+	}
 	if f.jwt.KeysURL != "" {
 		if err := f.jwt.Check(); err != nil {
 			return err
@@ -69,6 +77,10 @@ func (f *identityFlags) configure(ctx context.Context, p *process, cfg *gateway.
 		return err
 	}
 	cfg.RequireSignIn = f.required
+	cfg.Audit, err = f.openAuditLog()
+	if err != nil {
+		return err
+	}
 	if f.provider.Kind != "" {
 		clientSecret, err := secret.FollowToken(f.clientSecretFile)
 		if err != nil {
@@ -83,4 +95,16 @@ func (f *identityFlags) configure(ctx context.Context, p *process, cfg *gateway.
 		cfg.JWT, err = auth.NewJWTVerifier(ctx, f.jwt, p.Log)
 	}
 	return err
+}
+
+// openAuditLog returns nil if none is asked for.
+func (f *identityFlags) openAuditLog() (*audit.Log, error) {
+	if f.auditLog == "" {
+		return nil, nil
+	}
+	log, err := audit.Open(f.auditLog)
+	if err != nil {
+		return nil, fmt.Errorf("--audit-log: %w", err)
+	}
+	return log, nil
 }

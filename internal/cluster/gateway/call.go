@@ -53,6 +53,7 @@ type call struct {
 	who auth.Principal
 	// behindTLS says that users come by HTTPS, whatever this request came by.
 	behindTLS bool
+	trail     trail
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.
@@ -155,6 +156,11 @@ func (c *call) sendJSON(status int, v any) error {
 }
 
 func (c *call) send(status int, contentType string, body []byte) error {
+	if status == http.StatusOK {
+		if err := c.recordDisclosure(outcomeOK); err != nil {
+			return err
+		}
+	}
 	c.w.Header()["Content-Type"] = []string{contentType}
 	c.w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.WriteHeader(status)

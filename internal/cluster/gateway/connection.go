@@ -67,6 +67,9 @@ func (c *call) WriteHeader(status int) {
 }
 
 func (c *call) Write(p []byte) (written int, err error) {
+	if err := c.recordDisclosure(outcomeBegun); err != nil {
+		return 0, err
+	}
 	c.beginAnswer()
 	defer c.client.Resume()
 	for err == nil && written < len(p) {

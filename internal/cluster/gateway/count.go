@@ -13,10 +13,12 @@ func (s *Server) count(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.trail.Query = req.Query
 	counted, err := s.cfg.Searcher.Count(c.r.Context(), c.who.Credentials(), req)
 	if err != nil {
 		return err
 	}
+	c.trail.found(int(counted.Files))
 	counted.Stats.TookMS = milliseconds(time.Since(c.began))
 	return c.answer(counted)
 }

@@ -56,6 +56,8 @@ func (s *Server) openView(c *call) (*view, error) {
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Copy it from a result, and percent-encode it.", "path_base64 isn't base64")
 	}
+	path := api.DecodePath(p.Get("path"), exact)
+	c.trail.Repo, c.trail.Path = p.Get("repo"), path
 	orLatest := p.flag("or_latest")
 	found, err := s.readRepo(c, p.Get("repo"), p)
 	if orLatest && api.HasCode(err, api.CodeSnapshotExpired) {
@@ -68,7 +70,7 @@ func (s *Server) openView(c *call) (*view, error) {
 	if found.Damaged {
 		return nil, api.Errorf(api.CodeUnavailable, "Read it on the code host. A full push brings it back.", "%s is damaged: it has lost data, and is withheld", found.Repo.Name)
 	}
-	return &view{found, s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), api.DecodePath(p.Get("path"), exact)}, nil
+	return &view{found, s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path}, nil
 }
 
 func (v *view) lacks(what string) error {

@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/ingest"
@@ -78,6 +79,8 @@ type Config struct {
 	Provider *auth.Provider
 	// RequireSignIn keeps even public repositories from anonymous callers.
 	RequireSignIn bool
+	// Audit is nil unless requests are recorded.
+	Audit *audit.Log
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
 	Names          HostNames
@@ -233,10 +236,11 @@ func (s *Server) add(route route) {
 }
 
 func (s *Server) handler(route route) http.HandlerFunc {
-	meter := s.metrics.route(route.pattern)
+	meter, action := s.metrics.route(route.pattern), actions[route.pattern]
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
 		c.behindTLS = s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
+		c.trail.log, c.trail.action = s.cfg.Audit, action
 		err := s.handle(c, route)
 		if api.HasCode(err, api.CodeUnauthenticated) {
 			s.auth.Forget(c.who)
@@ -244,6 +248,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		code := c.finish(err)
 		took := time.Since(c.began)
 		meter.observe(code, took)
+		s.recordEnd(c, route, code, err)
 		s.log(c, route, code, took, err)
 		c.linger()
 	}

@@ -35,6 +35,7 @@ func (s *Server) listReadable(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.trail.found(len(page.Repos))
 	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: formatPlace(page)})
 }
 

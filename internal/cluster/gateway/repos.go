@@ -200,7 +200,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 		}
 		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, state.SignedIn)
 	}
-	return s.change(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
+	return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, s.noteAccess(c, set))
 }
 
 func (s *Server) deleteRepo(c *call) error {

@@ -13,6 +13,7 @@ func (s *Server) search(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.trail.Query, c.trail.Results = req.Query, new(int64)
 	out := &pageStream{newStream(c, jsonType)}
 	defer out.close()
 	page, err := s.cfg.Searcher.Search(c.r.Context(), c.who.Credentials(), req, out)
@@ -51,6 +52,7 @@ func (s *Server) export(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.trail.Query, c.trail.Results = req.Query, new(int64)
 	out := &exportStream{stream: newStream(c, "application/x-ndjson")}
 	defer out.close()
 	if c.r.Method != http.MethodPost {

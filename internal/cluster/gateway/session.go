@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"errors"
 	"net/http"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
@@ -80,6 +82,7 @@ func (s *Server) signIn(c *call) error {
 		return err
 	}
 	row := session.Row()
+	c.trail.made(row)
 	if session.Once != nil {
 		err = s.addOnce(c, session.Once, row)
 	} else {
@@ -114,6 +117,7 @@ func (s *Server) endSession(c *call) error {
 	if !live {
 		return err
 	}
+	c.trail.Token = &audit.Token{ID: hex.EncodeToString(hash[:])}
 	_, err = s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: hash[:]}}})
 	return err
 }

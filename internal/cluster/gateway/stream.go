@@ -75,7 +75,10 @@ func (s *stream) writeRest() error {
 
 func (s *stream) Flush() error {
 	s.write()
-	s.c.Flush()
+	// After a write that was refused, a flush would send status 200.
+	if s.err == nil {
+		s.c.Flush()
+	}
 	return s.err
 }
 
@@ -89,7 +92,10 @@ func (s *pageStream) Capacity() int {
 	return api.MaxPageBytes
 }
 
-func (s *pageStream) BeginResult(r *api.Result) { s.beginResult(r) }
+func (s *pageStream) BeginResult(r *api.Result) {
+	*s.c.trail.Results++
+	s.beginResult(r)
+}
 
 func (s *pageStream) AddLocation(at *api.Location) {
 	s.addLocation(at)
@@ -115,7 +121,10 @@ type exportStream struct {
 	flushed time.Time
 }
 
-func (s *exportStream) BeginFile(file *api.ExportFile) { s.beginFile(file) }
+func (s *exportStream) BeginFile(file *api.ExportFile) {
+	*s.c.trail.Results++
+	s.beginFile(file)
+}
 
 func (s *exportStream) EndFile(file *api.ExportFile) error {
 	s.endFile(file)

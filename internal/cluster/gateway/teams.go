@@ -72,14 +72,18 @@ func (s *Server) putTeam(c *call) error {
 	if err != nil {
 		return err
 	}
+	note, err := s.noteMembers(c, name, members)
+	if err != nil {
+		return err
+	}
 	if len(members) <= state.MembersAtOnce {
-		return s.change(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}})
+		return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}, note)
 	}
 	next := s.newDraft(c, name)
 	if err := next.bringTo(members); err != nil {
 		return err
 	}
-	return s.change(c, next.command())
+	return s.changeAfter(c, next.command(), note)
 }
 
 func (s *Server) patchTeam(c *call) error {
@@ -100,6 +104,7 @@ func (s *Server) patchTeam(c *call) error {
 			return api.Errorf(api.CodeInvalidRequest, "Leave the name out of one of the lists.", "%q is both added and removed", user)
 		}
 	}
+	c.trail.Added, c.trail.Removed = change.Add, change.Remove
 	command := &wire.Command{Kind: &wire.Command_ChangeTeam{ChangeTeam: change}}
 	if err := checkSize(command); err != nil {
 		return err

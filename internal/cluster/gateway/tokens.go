@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -61,7 +62,8 @@ func (s *Server) createToken(c *call) error {
 	hash := auth.HashToken(token)
 	lifeMs := 1000 * seconds
 	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + lifeMs, LifeMs: lifeMs, PushOwners: owners}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})
+	c.trail.made(add)
+	return s.submit(c, addTokenCommand(add), api.Token{Token: token})
 }
 
 func (s *Server) revokeTokens(c *call) error {
@@ -86,6 +88,11 @@ func (s *Server) revokeTokens(c *call) error {
 	if err != nil {
 		return err
 	}
+	return s.revoke(c, revoke)
+}
+
+func (s *Server) revoke(c *call, revoke *wire.RevokeTokens) error {
+	c.trail.Token = &audit.Token{ID: hex.EncodeToString(revoke.Hash), User: revoke.User}
 	result, err := s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}})
 	if err != nil {
 		return err

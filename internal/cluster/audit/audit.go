@@ -1,0 +1,107 @@
+// Package audit writes a gateway's record of who read what, and who changed access. docs/sign-in.md describes its lines.
+package audit
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"sync"
+	"time"
+)
+
+// Entry is one line. It never holds a token, a cookie or any file's text.
+type Entry struct {
+	Time    time.Time `json:"time"`
+	Request string    `json:"request"`
+	Action  string    `json:"action"`
+	// Status is that of the answer, and Outcome is "ok", "begun" or why the request failed.
+	Status  int    `json:"status"`
+	Outcome string `json:"outcome"`
+
+	User  string `json:"user,omitempty"`
+	Admin bool   `json:"admin,omitempty"`
+	// TokenID is the hash of the caller's token, JWT or cookie. The admin token's is left out, since it seals sessions.
+	TokenID string `json:"token_id,omitempty"`
+	Address string `json:"address"`
+	MCP     bool   `json:"mcp,omitempty"`
+
+	Detail
+}
+
+// Detail is what a request's handler knows.
+type Detail struct {
+	Query string `json:"query,omitempty"`
+	Repo  string `json:"repo,omitempty"`
+	Path  string `json:"path,omitempty"`
+	// Results counts files, or the repositories of a list.
+	Results *int64 `json:"results,omitempty"`
+
+	// Name is that of the repository, team or machine in the request's URL.
+	Name    string  `json:"name,omitempty"`
+	NewName string  `json:"new_name,omitempty"`
+	Before  *Access `json:"before,omitempty"`
+	After   *Access `json:"after,omitempty"`
+	// Added and Removed are members of a team.
+	Added   []string `json:"added,omitempty"`
+	Removed []string `json:"removed,omitempty"`
+	// Token is the token or the session that was made, or those that were ended.
+	Token *Token `json:"token,omitempty"`
+}
+
+// Access says who reads a repository.
+type Access struct {
+	Public  bool     `json:"public"`
+	Readers []string `json:"readers,omitempty"`
+}
+
+// Token describes one token, or all of a user's.
+type Token struct {
+	ID   string   `json:"id,omitempty"`
+	User string   `json:"user,omitempty"`
+	Push []string `json:"push,omitempty"`
+}
+
+// Log appends JSON Lines to a file. It opens that for each line, so the file can be renamed away at any time. It is safe for concurrent use.
+type Log struct {
+	path string
+	mu   sync.Mutex
+	// torn says that a write stopped in the middle of a line.
+	torn bool
+}
+
+// Open creates the file if need be, and fails if it can't be written.
+func Open(path string) (*Log, error) {
+	log := &Log{path: path}
+	file, err := log.open()
+	if err != nil {
+		return nil, err
+	}
+	return log, file.Close()
+}
+
+func (l *Log) open() (*os.File, error) {
+	return os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+}
+
+// Write returns once the kernel has the line. It outlasts the process's death, but perhaps not a power cut.
+func (l *Log) Write(entry *Entry) error {
+	line, err := json.Marshal(entry)
+	if err != nil {
+		return err
+	}
+	line = append(line, '\n')
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.torn {
+		line = append([]byte{'\n'}, line...)
+	}
+	file, err := l.open()
+	if err != nil {
+		return err
+	}
+	written, err := file.Write(line)
+	if written > 0 {
+		l.torn = line[written-1] != '\n'
+	}
+	return cmp.Or(err, file.Close())
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/audit"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// auditedText is the characters that the log keeps of a query or a path, so that a refused request makes no long line.
+const auditedText = 8192
+
+// action is what the audit log calls a route.
+type action struct {
+	name string
+	// discloses says that the answer holds code, names or a secret.
+	discloses bool
+}
+
+// actions has the routes of which every request is recorded. Of the others, only a 401 or a 403 is.
+var actions = map[string]action{
+	"GET /api/v1/search":             {"search", true},
+	"POST /api/v1/search":            {"search", true},
+	"GET /api/v1/export":             {"export", true},
+	"POST /api/v1/export":            {"export", true},
+	"GET /api/v1/count":              {"count", true},
+	"POST /api/v1/count":             {"count", true},
+	"GET /api/v1/file":               {"read_file", true},
+	"GET /api/v1/tree":               {"list_folder", true},
+	"GET /api/v1/readable":           {"list_repos", true},
+	"POST /api/v1/session":           {"sign_in", true},
+	"POST /api/v1/tokens":            {"create_token", true},
+	"DELETE /api/v1/session":         {"sign_out", false},
+	"DELETE /api/v1/tokens":          {"revoke_tokens", false},
+	"PUT /api/v1/repos/{name...}":    {"set_repo", false},
+	"PATCH /api/v1/repos/{name...}":  {"set_repo", false},
+	"DELETE /api/v1/repos/{name...}": {"delete_repo", false},
+	"PUT /api/v1/teams/{name...}":    {"set_team", false},
+	"PATCH /api/v1/teams/{name...}":  {"set_team", false},
+	// Clients read a repository's settings before they remove a reader, so this must work while the log doesn't.
+	"GET /api/v1/repos/{name...}": {"show_repo", false},
+}
+
+// trail is a request's part in the audit log.
+//
+// Nothing is disclosed unrecorded: such an answer's line is written before its first byte, and if that fails the caller gets
+// 503 instead. Most answers are whole by then, and have one line. One that is streamed has a line that says "begun", and
+// another at its end. A change is recorded after it has landed, and stands even if its line can't be written, since a full
+// disk mustn't keep the admin from locking someone out.
+type trail struct {
+	audit.Detail
+	// log is nil if the gateway keeps none.
+	log    *audit.Log
+	action action
+	// begun says that the request has had a line, and whole that it needs no other.
+	begun, whole bool
+}
+
+// outcomeBegun is that of a streamed answer's first line.
+const outcomeBegun = "begun"
+
+func (c *call) auditEntry(status int, outcome string) *audit.Entry {
+	entry := &audit.Entry{
+		Time: time.Now().UTC(), Request: c.id, Action: c.trail.action.name, Status: status, Outcome: outcome,
+		User: c.who.User, Admin: c.who.Role == auth.Admin, Address: c.who.Address, MCP: c.outer != nil, Detail: c.trail.Detail,
+	}
+	if c.who.Token != (auth.TokenHash{}) && c.who.Proof != auth.ByAdminToken && c.who.Role != auth.Unknown {
+		entry.TokenID = hex.EncodeToString(c.who.Token[:])
+	}
+	entry.Name = c.r.PathValue("name")
+	for _, text := range []*string{&entry.Query, &entry.Repo, &entry.Path, &entry.Name} {
+		*text = fmt.Sprintf("%.*s", auditedText, *text)
+	}
+	return entry
+}
+
+// commonHeaders are those that newCall gives every answer.
+var commonHeaders = []string{"X-Request-Id", "X-Content-Type-Options", "Cache-Control"}
+
+// recordDisclosure comes before the first byte of a successful answer, which must not be sent if it fails.
+func (c *call) recordDisclosure(outcome string) error {
+	if c.trail.log == nil || !c.trail.action.discloses || c.written {
+		return nil
+	}
+	if err := c.trail.log.Write(c.auditEntry(http.StatusOK, outcome)); err != nil {
+		// The answer's headers may hold a cookie or a commit.
+		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return !slices.Contains(commonHeaders, name) })
+		return fmt.Errorf("%w: %w", api.Errorf(api.CodeUnavailable, "Tell Spur's admin.", "the audit log can't be written"), err)
+	}
+	c.trail.begun, c.trail.whole = true, outcome == outcomeOK
+	return nil
+}
+
+// recordEnd writes a request's last line, unless it has had that or needs none.
+func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
+	if c.trail.log == nil || c.trail.whole {
+		return
+	}
+	status := http.StatusOK
+	if err != nil {
+		status = c.refusalOf(err).Status()
+	}
+	denied := status == http.StatusUnauthorized || status == http.StatusForbidden
+	// A flood's requests that got no turn would only fill the disk.
+	if status == http.StatusTooManyRequests && !c.trail.begun || c.trail.action.name == "" && !denied {
+		return
+	}
+	entry := c.auditEntry(status, outcome)
+	entry.Action = cmp.Or(entry.Action, route.pattern)
+	if err := c.trail.log.Write(entry); err != nil && c.changed {
+		s.cfg.Log.Error("a change is missing from the audit log", "request", c.id, "action", entry.Action, "name", entry.Name, "error", err)
+	}
+}
+
+func (t *trail) found(results int) { t.Results = new(int64(results)) }
+
+func (t *trail) made(row *wire.AddToken) {
+	t.Token = &audit.Token{ID: hex.EncodeToString(row.Hash), User: row.User, Push: row.PushOwners}
+}
+
+// noteAccess returns a step for writeAfter, which notes who reads a repository before and after a change.
+func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) error {
+	if c.trail.log == nil {
+		return context.Context.Err
+	}
+	readersOf := func(stored []string) []string {
+		return replaceReader(slices.Clone(stored), state.SignedIn, api.SignedIn)
+	}
+	c.trail.NewName = set.GetNewName()
+	return func(ctx context.Context) error {
+		found, err := s.cfg.Catalog.GetRepo(ctx, &wire.GetRepoRequest{Credentials: &wire.Credentials{Admin: true}, Name: set.Name})
+		if err != nil {
+			return err
+		}
+		access := audit.Access{Public: found.Repo.GetPublic(), Readers: readersOf(found.Repo.GetReaders())}
+		c.trail.Before = nil
+		if found.Repo != nil {
+			c.trail.Before = new(access)
+		}
+		if set.Public != nil {
+			access.Public = *set.Public
+		}
+		if set.Readers != nil {
+			access.Readers = readersOf(set.Readers.Principals)
+		}
+		c.trail.After = &access
+		return nil
+	}
+}
+
+// noteMembers is noteAccess for the replacement of a team by some sorted members.
+func (s *Server) noteMembers(c *call, name string, members []string) (func(context.Context) error, error) {
+	if c.trail.log == nil {
+		return context.Context.Err, nil
+	}
+	return func(ctx context.Context) error {
+		found, err := s.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		before := found.Team.GetMembers()
+		c.trail.Added, c.trail.Removed = state.Without(members, before), state.Without(before, members)
+		return nil
+	}, s.takeTeamRoom(c)
+}
