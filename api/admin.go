@@ -42,6 +42,8 @@ type Session struct {
 	Name string `json:"name,omitempty"`
 	// Push is set for a token that can only push, to these owners.
 	Push []string `json:"push,omitempty"`
+	// ByProvider says that the caller signed in there, and so can make tokens.
+	ByProvider bool `json:"by_provider,omitzero"`
 	// SignIn is set if users can sign in at a provider.
 	SignIn *SignInOffer `json:"sign_in,omitempty"`
 	// SignInRequired says that anonymous callers read nothing.

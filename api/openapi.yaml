@@ -354,6 +354,40 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/me/tokens:
+    get:
+      operationId: listOwnTokens
+      summary: The tokens that read as a user who has signed in at the provider
+      security: [{session: [], sessionID: []}]
+      responses:
+        "200":
+          description: The tokens.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createOwnToken
+      summary: Make a token for that user
+      security: [{session: [], sessionID: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OwnTokenRequest"}}}
+      responses:
+        "200":
+          description: The token. Spur keeps only its hash.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeOwnToken
+      summary: End one of that user's tokens, or the caller's bearer token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/session:
     get:
       operationId: getSession
@@ -959,6 +993,11 @@ components:
         user: {type: string}
         expires: {type: string, format: date-time}
         push: {type: array, items: {type: string}}
+        label: {type: string, description: It is set if the token's user made it.}
+    OwnTokenRequest:
+      type: object
+      required: [label]
+      properties: {label: {type: string}, days: {type: integer, minimum: 1, maximum: 90, default: 30}}
     TeamList:
       type: object
       required: [teams]
@@ -984,6 +1023,7 @@ components:
         admin: {type: boolean}
         push: {type: array, items: {type: string}, description: The owners of a token that can only push.}
         name: {type: string, description: What the provider called the user when they signed in. It is only for showing.}
+        by_provider: {type: boolean, description: "The caller signed in there, and so can make tokens."}
         sign_in: {$ref: "#/components/schemas/SignInOffer"}
         sign_in_required: {type: boolean, description: Anonymous callers read nothing.}
     SignInOffer:

@@ -31,3 +31,11 @@ type SignInRequest struct {
 	State   string `json:"state,omitempty"`
 	Pending string `json:"pending,omitempty"`
 }
+
+// OwnTokenRequest is the body of POST /api/v1/me/tokens.
+type OwnTokenRequest struct {
+	// Label says what the token is for.
+	Label string `json:"label"`
+	// Days is at most 90. Zero means 30.
+	Days int `json:"days,omitzero"`
+}

@@ -22,6 +22,8 @@ type TokenInfo struct {
 	User    string    `json:"user"`
 	Expires time.Time `json:"expires"`
 	Push    []string  `json:"push,omitempty"`
+	// Label is set if its user made it.
+	Label string `json:"label,omitempty"`
 }
 
 // TokenList is a page of GET /api/v1/tokens. One that has a Cursor may be short, or empty.

@@ -35,3 +35,10 @@ The page never goes to the provider unasked. Gitea lets a known user straight th
 - A JWT's holder was described without asking the catalog, so `GET session` would have accepted one who was off the roster.
 
 Nothing was timed. A test counts that a signed-in search makes no call to the provider.
+
+## Tokens without the admin
+
+Only a session that began at the provider makes a token. A session that began with a token looks the same to the catalog, and would have let a leaked token renew itself for ever.
+So the cookie says how it began, and the catalog's row, which is the hash of the whole cookie, vouches for that.
+
+The limit of 100 tokens is checked by the gateway, so requests that overlap can pass it by a few. An exact one would have needed a rule in the log's fold, for a number that only has to stop a runaway script.

@@ -4,8 +4,13 @@ declare namespace API {
     user: string;
     admin: boolean;
     name?: string;
+    by_provider?: boolean;
     sign_in?: SignInOffer;
     sign_in_required?: boolean;
+  }
+
+  interface TokenList {
+    tokens: { id: string; label?: string; expires: string }[];
   }
 
   interface SignInOffer {

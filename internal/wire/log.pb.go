@@ -2271,7 +2271,9 @@ type AddToken struct {
 	// How long it lives at most, which no clock's error changes.
 	LifeMs int64 `protobuf:"varint,61,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
 	// In the catalog's row only: the time of the log at which that life has surely passed.
-	SpentMs       int64 `protobuf:"varint,62,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
+	SpentMs int64 `protobuf:"varint,62,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
+	// What its user says that it is for, if they made it.
+	Label         string `protobuf:"bytes,63,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2362,13 @@ func (x *AddToken) GetSpentMs() int64 {
 		return x.SpentMs
 	}
 	return 0
+}
+
+func (x *AddToken) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 // RevokeTokens ends one token by its hash, or else all of a user's.
@@ -5712,7 +5721,7 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xd4\x01\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xea\x01\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -5723,7 +5732,8 @@ const file_log_proto_rawDesc = "" +
 	"pushOwners\x12\x16\n" +
 	"\x06parent\x18< \x01(\fR\x06parent\x12\x17\n" +
 	"\alife_ms\x18= \x01(\x03R\x06lifeMs\x12\x19\n" +
-	"\bspent_ms\x18> \x01(\x03R\aspentMs\"6\n" +
+	"\bspent_ms\x18> \x01(\x03R\aspentMs\x12\x14\n" +
+	"\x05label\x18? \x01(\tR\x05label\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\xdc\x03\n" +

@@ -40,6 +40,8 @@ var actions = map[string]action{
 	"GET /api/v1/readable":           {"list_repos", true},
 	"POST /api/v1/session":           {"sign_in", true},
 	"POST /api/v1/tokens":            {"create_token", true},
+	"POST /api/v1/me/tokens":         {"create_token", true},
+	"DELETE /api/v1/me/tokens":       {"revoke_tokens", false},
 	"DELETE /api/v1/session":         {"sign_out", false},
 	"DELETE /api/v1/tokens":          {"revoke_tokens", false},
 	"PUT /api/v1/repos/{name...}":    {"set_repo", false},

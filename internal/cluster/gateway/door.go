@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,7 +62,8 @@ func (s *Server) admit(c *call, route route) error {
 		c.outer.endTurn() // This request would wait for the place that the outer one holds.
 	}
 	if err := s.recognize(c, route); err != nil {
-		return err
+		_, token, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
+		return s.auth.Advise(err, token)
 	}
 	if route.who >= adminReader && c.who.Role != auth.Admin {
 		// The check that follows asks the catalog.

@@ -176,6 +176,9 @@ var routes = []route{
 	{"GET /api/v1/tokens", adminReader, listing, (*Server).listTokens},
 	{"POST /api/v1/tokens", adminToken, brief, (*Server).createToken},
 	{"DELETE /api/v1/tokens", adminToken, brief, (*Server).revokeTokens},
+	{"GET /api/v1/me/tokens", readers, listing, (*Server).listOwnTokens},
+	{"POST /api/v1/me/tokens", readers, brief, (*Server).createOwnToken},
+	{"DELETE /api/v1/me/tokens", readers, brief, (*Server).revokeOwnToken},
 
 	{"GET /api/v1/session", visitors, brief, (*Server).getSession},
 	{"POST /api/v1/session", open, brief, (*Server).signIn},

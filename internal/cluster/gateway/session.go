@@ -22,6 +22,7 @@ func (s *Server) getSession(c *call) error {
 
 func (s *Server) describeSession(who auth.Principal) api.Session {
 	session := api.Session{User: who.User, Name: who.Name, Admin: who.Role == auth.Admin, Push: who.PushOwners, SignInRequired: s.cfg.RequireSignIn}
+	session.ByProvider = who.SignedInAtProvider
 	if provider := s.cfg.Provider; provider != nil {
 		session.SignIn = &api.SignInOffer{Provider: provider.Title(), PublicURL: provider.PublicURL()}
 	}
@@ -52,7 +53,8 @@ func (s *Server) checkSignIn(c *call) (*auth.Session, error) {
 	}
 	switch {
 	case req == api.SignInRequest{Token: req.Token}:
-		return s.auth.SessionOfToken(c.r.Context(), req.Token, s.started)
+		session, err := s.auth.SessionOfToken(c.r.Context(), req.Token, s.started)
+		return session, s.auth.Advise(err, req.Token)
 	case req.Token != "":
 		return nil, api.Errorf(api.CodeInvalidRequest, "Send either token, or code, state and pending.", "the body has both a token and a provider's code")
 	case s.cfg.Provider == nil:

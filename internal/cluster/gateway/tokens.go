@@ -58,18 +58,24 @@ func (s *Server) createToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	token := tokenPrefix + rand.Text()
-	hash := auth.HashToken(token)
-	lifeMs := 1000 * seconds
-	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + lifeMs, LifeMs: lifeMs, PushOwners: owners}
+	token, add := newToken(tokenPrefix, req.User, time.Duration(seconds)*time.Second)
+	add.PushOwners = owners
 	c.trail.made(add)
 	return s.submit(c, addTokenCommand(add), api.Token{Token: token})
 }
 
-func (s *Server) revokeTokens(c *call) error {
+// newToken returns a token, and what the catalog keeps of it.
+func newToken(prefix, user string, life time.Duration) (string, *wire.AddToken) {
+	token := prefix + rand.Text()
+	hash := auth.HashToken(token)
+	return token, &wire.AddToken{Hash: hash[:], User: user, ExpiresMs: time.Now().Add(life).UnixMilli(), LifeMs: life.Milliseconds()}
+}
+
+// revocationOf reads which tokens a request wants ended.
+func (s *Server) revocationOf(c *call) (*wire.RevokeTokens, error) {
 	var req api.RevokeRequest
 	if err := c.decode(&req); err != nil {
-		return err
+		return nil, err
 	}
 	revoke := &wire.RevokeTokens{User: req.User}
 	var err error
@@ -85,6 +91,11 @@ func (s *Server) revokeTokens(c *call) error {
 	default:
 		err = errRevokeWhich()
 	}
+	return revoke, err
+}
+
+func (s *Server) revokeTokens(c *call) error {
+	revoke, err := s.revocationOf(c)
 	if err != nil {
 		return err
 	}
@@ -153,11 +164,14 @@ func (s *Server) listTokens(c *call) (err error) {
 	if err != nil {
 		return err
 	}
-	list := api.TokenList{Cursor: hex.EncodeToString(page.Next)}
-	for _, token := range page.Tokens {
-		list.Tokens = append(list.Tokens, api.TokenInfo{
-			ID: hex.EncodeToString(token.Hash), User: token.User, Expires: time.UnixMilli(token.ExpiresMs).UTC(), Push: token.PushOwners,
+	return c.answer(api.TokenList{Tokens: describeTokens(page.Tokens), Cursor: hex.EncodeToString(page.Next)})
+}
+
+func describeTokens(rows []*wire.AddToken) (tokens []api.TokenInfo) {
+	for _, row := range rows {
+		tokens = append(tokens, api.TokenInfo{
+			ID: hex.EncodeToString(row.Hash), User: row.User, Expires: time.UnixMilli(row.ExpiresMs).UTC(), Push: row.PushOwners, Label: row.Label,
 		})
 	}
-	return c.answer(list)
+	return tokens
 }

@@ -11,6 +11,7 @@ import { searchView } from "./search.js";
 import { claimEntry, knownSession, watchSession } from "./session.js";
 import { returnFromProvider, signInFromLink, signInView } from "./signin.js";
 import { statusView } from "./status.js";
+import { tokensView } from "./tokens.js";
 
 /** @typedef {import("./position.js").Position} Position */
 
@@ -29,7 +30,8 @@ import { statusView } from "./status.js";
 /** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position, snapshot?: string}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
-const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView], ["/signin", signInView]]);
+const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView],
+  ["/tokens", tokensView], ["/signin", signInView]]);
 
 /** @type {{url: string, page: Page} | undefined} */
 let shown;

@@ -11,6 +11,7 @@ import { notice, signInLink } from "./notices.js";
  * @property {string} name empty if no one is signed in
  * @property {string} label what the page calls the user, which others may be called too
  * @property {boolean} admin
+ * @property {boolean} byProvider the user signed in there, and so can make tokens
  * @property {API.SignInOffer} [offer]
  * @property {boolean} required nothing is shown without a sign-in
  * @property {boolean} ended someone was signed in, and no longer is
@@ -87,9 +88,9 @@ export async function askSession(id = storedID()) {
   try {
     const { body } = await request(`${endpoint}?session=${id}`);
     /** @type {API.Session} */
-    const { user, admin, name: label, sign_in: offer, sign_in_required: required = false } = JSON.parse(body);
+    const { user, admin, name: label, by_provider: byProvider = false, sign_in: offer, sign_in_required: required = false } = JSON.parse(body);
     const name = admin ? "admin" : user;
-    return { id, name, label: label ?? name, admin, offer, required, ended: false };
+    return { id, name, label: label ?? name, admin, byProvider, offer, required, ended: false };
   } catch (error) {
     if (!(error instanceof Refusal) || error.code !== "unauthenticated" || id === noSession) throw error;
     // Unless another tab has just signed in, the session has ended.
@@ -100,8 +101,9 @@ export async function askSession(id = storedID()) {
 }
 
 /** @param {Session} session */
-function show({ name, label, admin, ended }) {
-  if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user", title: name }, label), button("Sign out", "link", signOut));
+function show({ name, label, admin, byProvider, ended }) {
+  if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), byProvider && h("a", { href: "/tokens" }, "Tokens"),
+    h("span", { class: "user", title: name }, label), button("Sign out", "link", signOut));
   else fill(byId("account"), signInLink());
   fill(byId("session"), ended && signedOutNotice());
 }

@@ -24,6 +24,8 @@ func useNewestFormat(h *history) {
 	h.commitKeeping(1, lost.ID())
 	h.write(&wire.Batch{Nodes: []*wire.Node{{Name: "five", Machine: "five"}}}, setPublic("five/r"))
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Replicas: 1}}})
+	labelled := &wire.AddToken{Hash: []byte("five"), User: "five", ExpiresMs: 1 << 50, Label: "laptop"}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddToken{AddToken: labelled}})
 	h.publish(h.push("five/r", "c1", 0))
 	h.write(&wire.Batch{}, setOrigin("five/r", everyDetail))
 	h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "five", Failing: []*wire.SyncFailure{{Name: "five/r", Error: "down"}}}, "five/r"))

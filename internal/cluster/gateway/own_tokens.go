@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// This file has the tokens that users make for themselves. Those are like the admin's tokens for them, and so can only read.
+
+const (
+	ownTokenDays, maxOwnTokenDays = 30, 90
+	// maxOwnTokens bounds the rows that a user can make. Requests that overlap can each take the last place.
+	maxOwnTokens = 100
+)
+
+// requireProviderSession refuses all but a browser whose user has signed in at the provider. If a token could lead to another, a leaked one would never end.
+func (s *Server) requireProviderSession(c *call) error {
+	if _, err := s.auth.Confirm(c.r.Context(), c.who); err != nil {
+		return err
+	}
+	const hint = "Sign in through the provider on Spur's web page, or ask the admin for a token."
+	switch {
+	case c.who.Role == auth.Anonymous:
+		return api.Errorf(api.CodeUnauthenticated, hint, "this call needs a sign-in")
+	case !c.who.SignedInAtProvider:
+		return api.Errorf(api.CodeForbidden, hint, "only a user who has signed in through the provider can manage tokens")
+	}
+	return nil
+}
+
+// tokensOf returns those that read as a user. Of the thousands that only the admin could have made, it returns some, and says that there are more.
+func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more bool, err error) {
+	ctx, cancel := c.briefly()
+	defer cancel()
+	page, err := s.cfg.Catalog.ListTokens(ctx, &wire.ListTokensRequest{User: user})
+	if err != nil {
+		return nil, false, err
+	}
+	return slices.DeleteFunc(page.Tokens, func(token *wire.AddToken) bool { return len(token.PushOwners) > 0 }), len(page.Next) > 0, nil
+}
+
+func (s *Server) checkRoomForToken(c *call) error {
+	tokens, more, err := s.tokensOf(c, c.who.User)
+	if more || len(tokens) >= maxOwnTokens {
+		return api.Errorf(api.CodeTooLarge, "Revoke some on the page Tokens.", "a user may have at most %d tokens", maxOwnTokens)
+	}
+	return err
+}
+
+func (s *Server) listOwnTokens(c *call) error {
+	if err := s.requireProviderSession(c); err != nil {
+		return err
+	}
+	tokens, _, err := s.tokensOf(c, c.who.User)
+	if err != nil {
+		return err
+	}
+	return c.answer(api.TokenList{Tokens: describeTokens(tokens)})
+}
+
+func (s *Server) createOwnToken(c *call) error {
+	var req api.OwnTokenRequest
+	if err := cmp.Or(s.requireProviderSession(c), c.decode(&req)); err != nil {
+		return err
+	}
+	if err := limits.CheckName("the token's label", req.Label); err != nil {
+		return err
+	}
+	days := cmp.Or(req.Days, ownTokenDays)
+	if days < 0 || days > maxOwnTokenDays {
+		return api.Errorf(api.CodeInvalidRequest, "Ask the admin for a token that lasts longer.", "days must be between 1 and %d", maxOwnTokenDays)
+	}
+	if err := s.checkRoomForToken(c); err != nil {
+		return err
+	}
+	token, row := newToken(tokenPrefix, c.who.User, time.Duration(days)*24*time.Hour)
+	row.Label = req.Label
+	c.trail.made(row)
+	return s.submit(c, addTokenCommand(row), api.Token{Token: token})
+}
+
+// revokeOwnToken ends one of the caller's tokens. A token can end only itself.
+func (s *Server) revokeOwnToken(c *call) error {
+	if c.who.Proof != auth.ByToken {
+		if err := s.requireProviderSession(c); err != nil {
+			return err
+		}
+	}
+	revoke, err := s.revocationOf(c)
+	if err != nil {
+		return err
+	}
+	if revoke.User != "" {
+		return api.Errorf(api.CodeInvalidRequest, `Send {"token": …} or {"id": …}.`, "only the admin can end all of a user's tokens")
+	}
+	if c.who.Proof == auth.ByToken && c.who.Token == auth.TokenHash(revoke.Hash) {
+		return s.revoke(c, revoke)
+	}
+	if c.who.Proof == auth.ByToken {
+		return api.Errorf(api.CodeForbidden, "Revoke it on the page Tokens.", "a token can end only itself")
+	}
+	tokens, _, err := s.tokensOf(c, c.who.User)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(tokens, func(token *wire.AddToken) bool { return slices.Equal(token.Hash, revoke.Hash) }) {
+		return c.answer(api.Revocation{})
+	}
+	return s.revoke(c, revoke)
+}
