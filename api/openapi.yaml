@@ -388,6 +388,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/consent:
+    post:
+      operationId: consent
+      summary: Answer a program that asks by OAuth to read as a user who has signed in at the provider
+      security: [{session: [], sessionID: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsentRequest"}}}
+      responses:
+        "200":
+          description: Who asks, and where to send the user. Nothing has changed yet.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Consent"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/session:
     get:
       operationId: getSession
@@ -994,6 +1008,14 @@ components:
         expires: {type: string, format: date-time}
         push: {type: array, items: {type: string}}
         label: {type: string, description: It is set if the token's user made it.}
+    ConsentRequest:
+      type: object
+      required: [query]
+      properties: {query: {type: string, description: That of /oauth/authorize.}, allow: {type: boolean}}
+    Consent:
+      type: object
+      required: [client, redirect, url]
+      properties: {client: {type: string}, redirect: {type: string}, url: {type: string, description: "The redirect, with a code or a denial."}}
     OwnTokenRequest:
       type: object
       required: [label]

@@ -39,3 +39,19 @@ type OwnTokenRequest struct {
 	// Days is at most 90. Zero means 30.
 	Days int `json:"days,omitzero"`
 }
+
+// ConsentRequest is the body of POST /api/v1/consent.
+type ConsentRequest struct {
+	// Query is that of the URL with which a program sent the user to /oauth/authorize.
+	Query string `json:"query"`
+	Allow bool   `json:"allow"`
+}
+
+// Consent is its answer.
+type Consent struct {
+	// Client is what the program calls itself, and Redirect is where it receives its answer.
+	Client   string `json:"client"`
+	Redirect string `json:"redirect"`
+	// URL gives the program that answer: a code, or a denial.
+	URL string `json:"url"`
+}

@@ -107,6 +107,7 @@ Bugs have [an index of their own](bugs/README.md).
 | [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
 | [one-principal](one-principal.md) | Why a gateway resolves a caller once, and remembers only whose a token is |
 | [signing-in](signing-in.md) | How a sign-in at a provider needs nothing stored on a gateway, and why there is a roster |
+| [granting-tokens](granting-tokens.md) | Why Spur is its own OAuth server for agents and the command line, and stores no client |
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |

@@ -49,7 +49,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), explainCommand(), mcpCommand()}},
+		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
 		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
 		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand()}},
 		{"Running a cluster:", roles},

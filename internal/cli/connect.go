@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cli/local"
+	"github.com/spur-search/spur/internal/cli/login"
 )
 
 // calling completes a command that calls a server.
@@ -45,7 +46,7 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 		return client.Config{}, err
 	}
 	if server != "" {
-		return client.Config{Server: server, TokenSource: token}, nil
+		return locateRemote(server, token)
 	}
 	var running []local.Cluster
 	dir, err := local.Dir()
@@ -53,10 +54,7 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 		running, err = local.Running(dir)
 	}
 	if err != nil || len(running) == 0 {
-		return client.Config{}, &api.Error{
-			Message: "no server is named, and no 'spur up' is running here",
-			Hint:    "Start one with 'spur up PATH', or give --server URL or set SPUR_SERVER.",
-		}
+		return locateRemote("", token)
 	}
 	newest := running[0]
 	if newest.Address == "" {
@@ -74,6 +72,26 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 	}
 	_, err = newest.Token()
 	return client.Config{Server: newest.URL, Transport: newest.AsAdmin(transport)}, err
+}
+
+// locateRemote uses a saved login only if no token is given. So a given token reaches no server but the one that is named.
+func locateRemote(server string, token func() string) (client.Config, error) {
+	if token == nil {
+		saved, err := login.Load()
+		if err != nil {
+			return client.Config{}, err
+		}
+		if last, found := saved.Find(server); found {
+			return client.Config{Server: last.Server, Token: last.Token}, nil
+		}
+	}
+	if server == "" {
+		return client.Config{}, &api.Error{
+			Message: "no server is named, and no 'spur up' is running here",
+			Hint:    "Start one with 'spur up PATH', or give --server URL or set SPUR_SERVER. 'spur login URL' remembers one.",
+		}
+	}
+	return client.Config{Server: server, TokenSource: token}, nil
 }
 
 // givenToken returns the token that the environment names, or nil. An empty one may be given, to search as a stranger.

@@ -24,7 +24,7 @@ var (
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
 	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib"}
 	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "jwt-user-claim", "stop-notice", "trusted-proxies", "public-url",
-		"sign-in", "sign-in-url", "client-id", "client-secret-file", "require-sign-in", "audit-log"}
+		"sign-in", "sign-in-url", "client-id", "client-secret-file", "require-sign-in", "audit-log", "oauth-redirect", "oauth-client"}
 )
 
 // shape is the numbers that a catalog needs to begin a cluster.

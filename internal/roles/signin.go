@@ -1,9 +1,11 @@
 package roles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,11 +17,12 @@ import (
 
 // identityFlags say how a gateway learns who its callers are, and whether it records what they do.
 type identityFlags struct {
-	jwt              auth.JWTConfig
-	provider         auth.ProviderConfig
-	clientSecretFile string
-	required         bool
-	auditLog         string
+	jwt                          auth.JWTConfig
+	provider                     auth.ProviderConfig
+	clientSecretFile             string
+	required                     bool
+	oauthRedirects, oauthClients string
+	auditLog                     string
 }
 
 func (f *identityFlags) add(cmd *cobra.Command) {
@@ -36,6 +39,10 @@ func (f *identityFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.provider.URL, "sign-in-url", "", "`URL` of that code host, or the issuer of that OIDC provider")
 	flags.StringVar(&f.provider.ClientID, "client-id", "", "Spur's `id` at the provider")
 	flags.StringVar(&f.clientSecretFile, "client-secret-file", "", "`file` with Spur's secret at the provider; changes apply without a restart")
+	// These let agents that run elsewhere than on a user's machine ask for a token. They are off because a user may consent to any
+	// link. Turn them on for services that you trust with your code. See journal/granting-tokens.md.
+	flags.StringVar(&f.oauthRedirects, "oauth-redirect", "", "`URLs` beyond loopback, separated by commas, at which agents may receive a user's consent")
+	flags.StringVar(&f.oauthClients, "oauth-client", "", "`URLs`, separated by commas, of the metadata of agents that may ask for a user's consent")
 	// It keeps public repositories from anonymous callers. It is off because public means that anyone may read. Turn it on if
 	// strangers can reach Spur. See journal/signing-in.md.
 	flags.BoolVar(&f.required, "require-sign-in", false, "refuse callers who have neither a token nor a session, even for public repositories")
@@ -56,10 +63,13 @@ func (f *identityFlags) check() error {
 			return err
 		}
 	}
+	if f.provider.Kind == "" && f.oauthRedirects+f.oauthClients != "" {
+		return errors.New("--oauth-redirect and --oauth-client need --sign-in")
+	}
 	if f.provider.Kind == "" {
 		return nil
 	}
-	if err := f.provider.Check(); err != nil {
+	if err := cmp.Or(f.provider.Check(), f.clientRules().Check()); err != nil {
 		return err
 	}
 	if f.jwt.KeysURL != "" && (!f.provider.IsIssuer(f.jwt.Issuer) || f.jwt.UserClaim != "sub") {
@@ -71,12 +81,17 @@ func (f *identityFlags) check() error {
 	return nil
 }
 
+func (f *identityFlags) clientRules() auth.ClientRules {
+	separates := func(r rune) bool { return r == ',' || r == ' ' }
+	return auth.ClientRules{Redirects: strings.FieldsFunc(f.oauthRedirects, separates), Documents: strings.FieldsFunc(f.oauthClients, separates)}
+}
+
 // configure fills in what the flags decide of a gateway's settings.
 func (f *identityFlags) configure(ctx context.Context, p *process, cfg *gateway.Config) (err error) {
 	if err := f.check(); err != nil {
 		return err
 	}
-	cfg.RequireSignIn = f.required
+	cfg.RequireSignIn, cfg.Clients = f.required, f.clientRules()
 	cfg.Audit, err = f.openAuditLog()
 	if err != nil {
 		return err

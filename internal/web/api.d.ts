@@ -13,6 +13,12 @@ declare namespace API {
     tokens: { id: string; label?: string; expires: string }[];
   }
 
+  interface Consent {
+    client: string;
+    redirect: string;
+    url: string;
+  }
+
   interface SignInOffer {
     provider: string;
     public_url: string;

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -15,9 +16,13 @@ func (r *Resolver) Advise(err error, token string) error {
 	if !api.HasCode(err, api.CodeUnauthenticated) || !hostToken.MatchString(strings.TrimSpace(token)) {
 		return err
 	}
-	hint := "Ask Spur's admin for a token from 'spur token create'."
-	if r.cfg.Provider != nil {
-		hint = "Make one at " + r.cfg.Provider.PublicURL() + "/tokens."
+	return api.Errorf(api.CodeUnauthenticated, r.HowToGetToken(), "that looks like a code host's token, and Spur takes only its own")
+}
+
+// HowToGetToken is the hint for someone who has none.
+func (r *Resolver) HowToGetToken() string {
+	if r.cfg.Provider == nil {
+		return "Ask Spur's admin for a token from 'spur token create'."
 	}
-	return api.Errorf(api.CodeUnauthenticated, hint, "that looks like a code host's token, and Spur takes only its own")
+	return fmt.Sprintf("Run 'spur login %[1]s', or make a token at %[1]s/tokens.", r.cfg.Provider.PublicURL())
 }

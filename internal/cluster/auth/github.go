@@ -2,19 +2,14 @@ package auth
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"golang.org/x/oauth2"
 )
-
-// maxAccountBytes is hundreds of times what GitHub says of a user.
-const maxAccountBytes = 1 << 20
 
 // gitHub is the protocol of GitHub and its Enterprise Server, which have OAuth but no OIDC for users.
 type gitHub struct {
@@ -42,19 +37,11 @@ func (g gitHub) account(ctx context.Context, token *oauth2.Token, _ string) (acc
 	}
 	req.Header.Set("Accept", "application/vnd.github+json")
 	token.SetAuthHeader(req)
-	resp, err := g.client.Do(req)
-	if err != nil {
-		return account{}, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return account{}, fmt.Errorf("GET /user answered %d", resp.StatusCode)
-	}
 	var user struct {
 		ID    uint64 `json:"id"`
 		Login string `json:"login"`
 	}
-	if err := json.NewDecoder(io.LimitReader(resp.Body, maxAccountBytes)).Decode(&user); err != nil {
+	if err := fetchJSON(g.client, req, &user); err != nil {
 		return account{}, fmt.Errorf("GET /user: %w", err)
 	}
 	if user.ID == 0 {

@@ -33,6 +33,8 @@ type Principal struct {
 	Token TokenHash
 	// SignedInAtProvider says that the session began with a sign-in there, and not with a token.
 	SignedInAtProvider bool
+	// OnlyMCP says that the token was granted for /mcp alone.
+	OnlyMCP bool
 }
 
 // Role is what kind of caller a Principal is.

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -149,6 +151,20 @@ func newProviderClient() *http.Client {
 	transport.MaxConnsPerHost = providerConnections
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &http.Client{Transport: transport, Timeout: providerTimeout, CheckRedirect: stay}
+}
+
+// fetchJSON reads a small document.
+func fetchJSON(client *http.Client, req *http.Request, document any) error {
+	const maxBytes = 1 << 20
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("the answer has status %d", resp.StatusCode)
+	}
+	return json.NewDecoder(io.LimitReader(resp.Body, maxBytes)).Decode(document)
 }
 
 // Title is the provider's name, for the button that leads there.

@@ -89,7 +89,9 @@ func (r *Resolver) ofToken(ctx context.Context, token string) (Principal, *verif
 	case r.cfg.Admin.Has(hash):
 		return Principal{Role: Admin, Proof: ByAdminToken, Token: hash}, nil, nil
 	case r.cfg.JWT == nil || strings.Count(token, ".") != 2:
-		return r.ofRow(ByToken, hash), nil, nil
+		who := r.ofRow(ByToken, hash)
+		who.OnlyMCP = strings.HasPrefix(token, MCPTokenPrefix)
+		return who, nil, nil
 	}
 	verified, err := r.cfg.JWT.verify(ctx, token)
 	if errors.Is(err, errStaleKeys) {
@@ -103,6 +105,11 @@ func (r *Resolver) ofToken(ctx context.Context, token string) (Principal, *verif
 		who.User = r.cfg.Provider.cfg.UserPrefix() + who.User
 	}
 	return who, verified, nil
+}
+
+// ErrOnlyMCP refuses such a token anywhere else.
+func ErrOnlyMCP() error {
+	return api.Errorf(api.CodeUnauthenticated, "Use a token from 'spur login', or from the page Tokens.", "this token works only at /mcp")
 }
 
 // errKeysUnavailable is no 401, which would make a client drop a token or a cookie that may well be good.

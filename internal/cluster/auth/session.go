@@ -150,6 +150,9 @@ func (r *Resolver) SessionOfToken(ctx context.Context, token string, started tim
 	if err != nil {
 		return nil, err
 	}
+	if who.OnlyMCP {
+		return nil, ErrOnlyMCP()
+	}
 	if who.Role == Admin {
 		return newAdminSession(who.Token), nil
 	}

@@ -41,6 +41,7 @@ var actions = map[string]action{
 	"POST /api/v1/session":           {"sign_in", true},
 	"POST /api/v1/tokens":            {"create_token", true},
 	"POST /api/v1/me/tokens":         {"create_token", true},
+	"POST /oauth/token":              {"create_token", true},
 	"DELETE /api/v1/me/tokens":       {"revoke_tokens", false},
 	"DELETE /api/v1/session":         {"sign_out", false},
 	"DELETE /api/v1/tokens":          {"revoke_tokens", false},

@@ -8,13 +8,19 @@ import (
 )
 
 // authorize refuses a caller that the route isn't for.
-func (s *Server) authorize(c *call, allowed audience) (err error) {
+func (s *Server) authorize(c *call, route route) (err error) {
+	allowed, atMCP := route.who, route.load == toolCall
 	// A bearer token is never sent by a browser on its own. All else may be another site's doing.
 	if (allowed == open || c.who.Proof == auth.ByCookie) && s.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")
 	}
-	if allowed == readers && s.cfg.RequireSignIn && c.who.Role == auth.Anonymous {
-		return api.Errorf(api.CodeUnauthenticated, auth.TokenHint, "this server answers only those who are signed in")
+	if c.who.OnlyMCP && !atMCP && c.outer == nil {
+		return auth.ErrOnlyMCP()
+	}
+	// Only a 401 makes an agent offer its user a sign-in.
+	needsUser := allowed == readers && s.cfg.RequireSignIn || atMCP && s.grants != nil
+	if needsUser && c.who.Role == auth.Anonymous {
+		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "this server answers only those who are signed in")
 	}
 	if allowed < adminReader {
 		return nil

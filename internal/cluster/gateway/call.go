@@ -54,6 +54,8 @@ type call struct {
 	// behindTLS says that users come by HTTPS, whatever this request came by.
 	behindTLS bool
 	trail     trail
+	// resourceMetadata, if set, is the URL at which a caller who gets 401 learns how to sign in.
+	resourceMetadata string
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.
@@ -194,9 +196,13 @@ func (c *call) finish(err error) string {
 		return outcomeOK
 	}
 	refusal, left := c.refusalOf(err), c.r.Context().Err() != nil
-	if c.written {
+	forOAuth, isOAuth := errors.AsType[*auth.OAuthError](err)
+	switch {
+	case c.written:
 		c.breakOff()
-	} else {
+	case isOAuth:
+		_ = c.sendJSON(refusal.Status(), forOAuth) // If the client has gone, there is no one to tell.
+	default:
 		c.refuse(refusal)
 	}
 	if left {

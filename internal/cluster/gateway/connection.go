@@ -62,6 +62,10 @@ func (a *awaited) Read(p []byte) (int, error) {
 func (c *call) Header() http.Header { return c.w.Header() }
 
 func (c *call) WriteHeader(status int) {
+	// This is added here so that the MCP server's own refusals have it too.
+	if status == http.StatusUnauthorized && c.resourceMetadata != "" {
+		c.w.Header().Set("WWW-Authenticate", c.w.Header().Get("WWW-Authenticate")+`, resource_metadata="`+c.resourceMetadata+`"`)
+	}
 	c.beginAnswer()
 	c.w.WriteHeader(status)
 }

@@ -71,7 +71,7 @@ func (s *Server) admit(c *call, route route) error {
 			return err
 		}
 	}
-	err := s.authorize(c, route.who)
+	err := s.authorize(c, route)
 	c.endTurn()
 	if err != nil || route.load == streamed {
 		return err

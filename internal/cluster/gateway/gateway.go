@@ -77,6 +77,8 @@ type Config struct {
 	JWT *auth.JWTVerifier
 	// Provider is nil unless users sign in at one.
 	Provider *auth.Provider
+	// Clients are the programs to which those users can grant tokens.
+	Clients auth.ClientRules
 	// RequireSignIn keeps even public repositories from anonymous callers.
 	RequireSignIn bool
 	// Audit is nil unless requests are recorded.
@@ -97,8 +99,10 @@ const catalogTimeout = 15 * time.Second
 
 // Server is an http.Handler.
 type Server struct {
-	cfg     Config
-	auth    *auth.Resolver
+	cfg  Config
+	auth *auth.Resolver
+	// grants is nil unless users sign in at a provider.
+	grants  *auth.Grants
 	mux     *http.ServeMux
 	unclean http.HandlerFunc
 	origins http.CrossOriginProtection
@@ -179,6 +183,7 @@ var routes = []route{
 	{"GET /api/v1/me/tokens", readers, listing, (*Server).listOwnTokens},
 	{"POST /api/v1/me/tokens", readers, brief, (*Server).createOwnToken},
 	{"DELETE /api/v1/me/tokens", readers, brief, (*Server).revokeOwnToken},
+	{"POST /api/v1/consent", readers, brief, (*Server).consent},
 
 	{"GET /api/v1/session", visitors, brief, (*Server).getSession},
 	{"POST /api/v1/session", open, brief, (*Server).signIn},
@@ -206,6 +211,12 @@ func New(cfg Config) *Server {
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	for _, r := range routes {
 		s.add(r)
+	}
+	if cfg.Provider != nil {
+		s.grants = auth.NewGrants(cfg.Provider, cfg.Clients)
+		for _, r := range oauthRoutes {
+			s.add(r)
+		}
 	}
 	s.add(route{"/api/", open, probe, func(_ *Server, c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
@@ -244,6 +255,9 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
 		c.behindTLS = s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
 		c.trail.log, c.trail.action = s.cfg.Audit, action
+		if route.load == toolCall && s.grants != nil {
+			c.resourceMetadata = s.grants.Issuer() + resourceMetadataPath
+		}
 		err := s.handle(c, route)
 		if api.HasCode(err, api.CodeUnauthenticated) {
 			s.auth.Forget(c.who)

@@ -23,8 +23,8 @@ const (
 	defaultTokenSeconds = 3600
 )
 
-// issuedToken matches what createToken makes.
-var issuedToken = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{26}$`)
+// issuedToken matches what newToken makes.
+var issuedToken = regexp.MustCompile(`^(` + tokenPrefix + `|` + auth.MCPTokenPrefix + `)[A-Z2-7]{26}$`)
 
 func checkUser(name string) error { return limits.CheckName("a user's name", name) }
 

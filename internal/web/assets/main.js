@@ -1,6 +1,7 @@
 // Starts the page, and shows the view that the URL names. The URL is all the state that a view has.
 import { requests } from "./api.js";
 import { fileView, treeView } from "./browse.js";
+import { consentView } from "./consent.js";
 import { queryBox, scopeTo, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
 import { cancelExports, leaveExports } from "./export.js";
@@ -31,7 +32,7 @@ import { tokensView } from "./tokens.js";
 
 /** The server's routes, in web.go, are the same. */
 const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView],
-  ["/tokens", tokensView], ["/signin", signInView]]);
+  ["/tokens", tokensView], ["/oauth/authorize", consentView], ["/signin", signInView]]);
 
 /** @type {{url: string, page: Page} | undefined} */
 let shown;
