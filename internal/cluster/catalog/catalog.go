@@ -143,6 +143,8 @@ type replica struct {
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.
 	appended   log.Position
 	appendedAt time.Time
+	// overlap is set while that entry may be unapplied. Only lead uses it.
+	overlap *overlap
 	// applied fires after each entry.
 	applied wait.Signal
 

@@ -50,6 +50,7 @@ func pace(nodes int) time.Duration { return max(leastPace, topology.Tick(nodes)/
 // lead writes the log while this replica leads, and stands for election while it doesn't.
 func (r *replica) lead() {
 	defer r.queue.close()
+	defer r.finishApplying()
 	limiter := rate.NewLimiter(rate.Every(pace(0)), burst)
 	for r.ctx.Err() == nil {
 		if !r.leads() {
@@ -98,6 +99,7 @@ func (r *replica) campaign() {
 		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
 	}
 	r.append(after, batch, nil)
+	r.finishApplying()
 }
 
 // yields reports whether this replica leaves an election to the others for now. The log has been still for so long.
@@ -140,6 +142,10 @@ func (r *replica) write() (nodes int, wrote written) {
 			return nil
 		}
 		batch = decided
+		overlaps := r.overlap != nil && r.overlap.Epoch > after.Epoch
+		if overlaps {
+			after, batch.Publish = r.overlap.Position, r.overlap.unpublished(batch.Publish)
+		}
 		batch.Publish = batch.Publish[:min(len(batch.Publish), limit)]
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
@@ -151,7 +157,7 @@ func (r *replica) write() (nodes int, wrote written) {
 			batch.Archived, batch.ArchivedStamp = archived.name, archived.stamp
 		}
 		if !closed {
-			batch.Commands = r.queue.take(limit, v.MembersMoved)
+			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
@@ -162,19 +168,26 @@ func (r *replica) write() (nodes int, wrote written) {
 		return nodes, noEntry
 	}
 	r.append(after, batch, anchor)
-	r.queue.poke() // A push that touches no shard is ready to publish at once.
-	if max(len(batch.Commands), len(batch.Publish)) == limit {
+	full := max(len(batch.Commands), len(batch.Publish)) == limit
+	if !full || !mayOverlap(batch) || r.queue.empty() {
+		r.finishApplying()
+	}
+	if full {
 		return nodes, fullEntry
 	}
 	return nodes, partEntry
+}
+
+func commitsOwnCheckpoint(cmd *wire.Command) bool {
+	return cmd.GetCommitCheckpoint() != nil && cmd.GetCommitCheckpoint().Shard == nil
 }
 
 // anchorAfter returns the new anchor if these commands commit a checkpoint of the
 // catalog. It goes in the same transaction, or it might name objects that are later released.
 func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	for _, cmd := range commands {
-		if c := cmd.GetCommitCheckpoint(); c != nil && c.Shard == nil {
-			if kept, refusal := v.CheckpointsAfter(c); refusal == nil {
+		if commitsOwnCheckpoint(cmd) {
+			if kept, refusal := v.CheckpointsAfter(cmd.GetCommitCheckpoint()); refusal == nil {
 				return state.EncodeAnchor(v.Meta().Cluster, kept.List...)
 			}
 		}
@@ -182,7 +195,7 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	return nil, nil
 }
 
-// append sends the callers of a batch that fails off to retry.
+// append begins to apply the entry, or sends the callers of a batch that fails off to retry.
 func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 	err := r.tryAppend(r.ctx, after, batch, anchor)
 	if err == nil || r.ctx.Err() != nil {
@@ -210,13 +223,16 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
 	entry, err := r.Log.Append(ctx, after, payload, anchor)
+	took := time.Since(began)
+	r.finishApplying()
 	if err != nil {
 		return err
 	}
-	r.lastAppend = time.Since(began)
+	r.lastAppend = took
 	r.appended, r.appendedAt = entry.Position, began
 	appendSeconds.Observe(r.lastAppend.Seconds())
-	return r.apply(entry)
+	r.beginApplying(entry, batch)
+	return nil
 }
 
 // writtenBy returns a time by which an entry that this replica has applied had got its stamp.

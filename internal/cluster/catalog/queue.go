@@ -88,8 +88,8 @@ func commandLimit(overhead time.Duration) int {
 	return min(max(usualCommands, int(overhead/timePerCommand)), maxCommands)
 }
 
-// take returns the commands for the next entry. One whose caller has left is dropped.
-func (q *queue) take(limit int, membersMoved func(*wire.Command) int) (commands []*wire.Command) {
+// take returns the commands for the next entry. One whose caller has left is dropped. Without mayAnchor, it stops before a checkpoint of the catalog.
+func (q *queue) take(limit int, membersMoved func(*wire.Command) int, mayAnchor bool) (commands []*wire.Command) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	members := 0
@@ -101,7 +101,7 @@ func (q *queue) take(limit int, membersMoved func(*wire.Command) int) (commands 
 		size += t.cmd.SizeVT()
 		members += membersMoved(t.cmd)
 		manyMembers := members > limit*membersPerCommand && len(commands) > 0
-		if size > maxCommandBytes || len(commands) == limit || manyMembers {
+		if size > maxCommandBytes || len(commands) == limit || manyMembers || commitsOwnCheckpoint(t.cmd) && !mayAnchor {
 			q.poke()
 			break
 		}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +24,8 @@ func TestAnEntryMovesFewMembersOfTeams(t *testing.T) {
 	for range 10 {
 		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: &wire.Command{}})
 	}
-	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return state.MembersAtOnce }), 2)
-	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }), 1)
+	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return state.MembersAtOnce }, true), 2)
+	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }, true), 1)
 }
 
 // Were the push after a join, the grant or the other join would hold back its member, whose answer waits for nothing.
@@ -42,8 +44,48 @@ func TestTheJoinsOfAnEntryComeAfterItsPushesAndGrants(t *testing.T) {
 		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: commands[id]})
 	}
 	var order []string
-	for _, cmd := range q.take(usualCommands, func(*wire.Command) int { return 0 }) {
+	for _, cmd := range q.take(usualCommands, func(*wire.Command) int { return 0 }, true) {
 		order = append(order, string(cmd.Id))
 	}
 	require.Equal(t, []string{"push", "grant", "join", "draft", "another", "repeat"}, order)
+}
+
+func TestTheCatalogsCheckpointWaitsForAnEntryThatOverlapsNone(t *testing.T) {
+	q, noMembers := newQueue(), func(*wire.Command) int { return 0 }
+	checkpoint := &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{}}}
+	for _, cmd := range []*wire.Command{{}, checkpoint, {}} {
+		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: cmd})
+	}
+	require.Len(t, q.take(usualCommands, noMembers, false), 1)
+	require.Len(t, q.take(usualCommands, noMembers, true), 2)
+}
+
+func TestEntriesThatOverlapAcceptAndPublishEachPushOnce(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		const clients, each = 4 * usualCommands, 3
+		c.report()
+		c.push("o/first", "c")
+		from := c.head() + 1
+		var pushes sync.WaitGroup
+		for client := range clients {
+			pushes.Go(func() {
+				for commit := range each {
+					c.push(fmt.Sprint("o/r", client), fmt.Sprint(commit))
+				}
+			})
+		}
+		pushes.Wait()
+
+		var accepted, published int
+		for from <= c.head() {
+			entries, err := c.log.Read(t.Context(), from)
+			require.NoError(t, err)
+			for _, entry := range entries {
+				batch := &wire.Batch{}
+				require.NoError(t, batch.UnmarshalVT(entry.Payload))
+				accepted, published, from = accepted+len(batch.Commands), published+len(batch.Publish), entry.Epoch+1
+			}
+		}
+		require.Equal(t, []int{clients * each, clients * each}, []int{accepted, published})
+	})
 }

@@ -123,17 +123,30 @@ func (r *replica) awaitOwnStore(ctx context.Context) error {
 	return nil
 }
 
-// findInOwnStore checks the marker before and after, since another store may take the place of the leader's, or give it back, at any moment.
+// findInOwnStore allows for another store taking the place of the leader's, or giving it back, at any moment. So it asks in two rounds, each
+// for the marker and some objects side by side, and for any further objects in between. Wherever the swap falls, one whole round has gone to the same store.
 func (r *replica) findInOwnStore(ctx context.Context, objects []string) error {
-	if err := r.awaitSwapCheck(ctx); err != nil {
-		return err
+	some, further := objects[:min(len(objects), findsAtOnce)], objects[min(len(objects), findsAtOnce):]
+	swapped, lookup := r.findWithMarker(ctx, "first", some)
+	if swapped != nil {
+		return swapped
 	}
-	lookup := r.findAll(ctx, objects)
+	if lookup == nil {
+		lookup = r.findAll(ctx, "further", further)
+	}
 	if lookup != nil && !errors.Is(lookup, objstore.ErrNotFound) {
 		return lookup
 	}
+	swapped, again := r.findWithMarker(ctx, "second", some)
 	// A leader on the wrong store blames no uploader. The command waits for the next leader.
-	return cmp.Or(r.awaitSwapCheck(ctx), lookup)
+	return cmp.Or(swapped, lookup, again)
+}
+
+func (r *replica) findWithMarker(ctx context.Context, round string, objects []string) (swapped, lookup error) {
+	checked := make(chan error, 1)
+	go func() { checked <- r.awaitSwapCheck(ctx) }()
+	lookup = r.findAll(ctx, round, objects)
+	return <-checked, lookup
 }
 
 // awaitSwapCheck returns the result of a checkNotSwapped that began after the call. All who wait for the same turn share it.
@@ -148,13 +161,13 @@ func (r *replica) awaitSwapCheck(ctx context.Context) error {
 	})
 }
 
-// findAll makes one request for the pushes that share an object, and arrive together.
-func (r *replica) findAll(ctx context.Context, objects []string) error {
+// findAll makes one request for the pushes that share an object, and are in the same round.
+func (r *replica) findAll(ctx context.Context, round string, objects []string) error {
 	finds, ctx := errgroup.WithContext(ctx)
 	finds.SetLimit(findsAtOnce)
 	for _, object := range objects {
 		finds.Go(func() error {
-			return r.askStore(ctx, object, func() error { return archive.Find(r.ctx, r.Store, object) })
+			return r.askStore(ctx, round+" "+object, func() error { return archive.Find(r.ctx, r.Store, object) })
 		})
 	}
 	return finds.Wait()
