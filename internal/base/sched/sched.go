@@ -2,7 +2,7 @@
 //
 // A request is in front until it has used its allowance, and then never waits here. All else (longer
 // searches, heavy callers' steps, exports and upkeep) takes turns on the cores that the front leaves
-// free, and gives a core up at its next Yield. So that nothing starves, it is owed a small part of the time.
+// free, and gives a core up at its next Yield. So that nothing starves, it is owed a small part of the time, which grows as upkeep becomes urgent.
 package sched
 
 import (
@@ -19,6 +19,8 @@ const (
 	// Turns that wait are owed a fifth of each core in each period. Staging the peak's pushes takes less.
 	// The period is several allowances long, so a burst of a few searches never has to make room.
 	period, owedPerPeriod = 20 * time.Millisecond, 4 * time.Millisecond
+	// Upkeep that is fully urgent is owed two fifths. Searches keep the greater part, since pushes wait before they do.
+	urgentPerPeriod = 8 * time.Millisecond
 	// A turn that hasn't yielded for stuckAfter is waiting for the disk, or can't pause. Others needn't wait for it.
 	stuckAfter = 2 * time.Millisecond
 	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a little more than its allowance
@@ -50,6 +52,9 @@ func (l Lane) isUpkeep() bool { return l >= Staging }
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
 // The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
 var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 12, Merging: 6, Scrubbing: 1}
+
+// urgentWeights are those of lanes whose upkeep is fully urgent. Such a lane also gives away no more time than it works.
+var urgentWeights = [laneCount]time.Duration{Staging: 128, Bulk: 48, Merging: 96, Scrubbing: 1}
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
@@ -89,8 +94,10 @@ type frontRequest struct {
 
 // As in fair queuing, the virtual time of a lane or an owner grows by the time that its turns take, and the least goes first.
 type lane struct {
-	running     int
-	virtualTime time.Duration
+	running             int
+	served, virtualTime time.Duration
+	// urgency is the highest of its turns', as of the last period.
+	urgency float64
 	// timeToGive is what its turns may still lose by stepping aside.
 	timeToGive time.Duration
 	// owners holds those that have turns. virtualNow is the highest virtual time at which one was served.
@@ -137,14 +144,16 @@ func (s *Scheduler) BehindWait() time.Duration {
 func (s *Scheduler) join(t *Turn) {
 	lane := &s.lanes[t.lane]
 	if len(lane.owners) == 0 {
-		lane.virtualTime = max(lane.virtualTime, s.virtualNow)
+		lane.virtualTime, lane.urgency = max(lane.virtualTime, s.virtualNow), 0
 	}
+	lane.urgency = max(lane.urgency, t.urgency)
 	start := lane.virtualNow
 	if t.lane == pastAllowance {
 		start -= newcomerLead
 	}
 	t.owner = cmp.Or(lane.owners[t.job.Owner], &owner{virtualTime: start})
 	t.owner.turns++
+	t.began = lane.served
 	lane.owners[t.job.Owner] = t.owner
 }
 
@@ -153,8 +162,9 @@ func (s *Scheduler) account(t *Turn, took time.Duration) {
 	t.served += took
 	t.owner.virtualTime += took
 	lane := &s.lanes[t.lane]
-	lane.virtualTime += took / laneWeights[t.lane]
-	lane.timeToGive = min(mostToGive, lane.timeToGive+took*giveRatios[t.lane])
+	lane.served += took
+	lane.virtualTime += took / between(laneWeights[t.lane], urgentWeights[t.lane], lane.urgency)
+	lane.timeToGive = min(mostToGive, lane.timeToGive+took*between(giveRatios[t.lane], 1, lane.urgency))
 	if s.owed > 0 {
 		s.owed -= took
 	} else {
@@ -199,7 +209,7 @@ func (s *Scheduler) goesBefore(t, other *Turn) bool {
 		return s.lanes[t.lane].virtualTime < s.lanes[other.lane].virtualTime
 	}
 	if t.lane.isUpkeep() {
-		return t.due().Before(other.due())
+		return t.due() < other.due()
 	}
 	return cmp.Or(t.owner.virtualTime-other.owner.virtualTime, t.served-other.served) < 0
 }
@@ -259,6 +269,22 @@ func (s *Scheduler) release(t *Turn) {
 	s.running = slices.DeleteFunc(s.running, isTurn)
 }
 
+// gatherUrgency sets each lane's, and returns the highest.
+func (s *Scheduler) gatherUrgency() (highest float64) {
+	for i := range s.lanes {
+		s.lanes[i].urgency = 0
+	}
+	for _, t := range slices.Concat(s.running, s.waiting) {
+		s.lanes[t.lane].urgency = max(s.lanes[t.lane].urgency, t.urgency)
+		highest = max(highest, t.urgency)
+	}
+	return highest
+}
+
+func between(calm, urgent time.Duration, urgency float64) time.Duration {
+	return calm + time.Duration(urgency*float64(urgent-calm))
+}
+
 // review runs every so often while turns wait, since cores become free, or owed, by time alone. It takes the lock.
 func (s *Scheduler) review() {
 	now := time.Now()
@@ -269,9 +295,10 @@ func (s *Scheduler) review() {
 		return
 	}
 	if !now.Before(s.periodEnds) {
+		urgency := s.gatherUrgency()
 		s.owed = 0
 		if len(s.waiting) > 0 {
-			s.owed = time.Duration(s.cores)*owedPerPeriod - s.spare
+			s.owed = time.Duration(s.cores)*between(owedPerPeriod, urgentPerPeriod, urgency) - s.spare
 		}
 		s.spare, s.periodEnds = 0, now.Add(period)
 	}

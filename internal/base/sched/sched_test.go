@@ -46,6 +46,12 @@ func upkeep(kind Lane) worker {
 	}
 }
 
+func urgent(urgency float64, kind Lane) worker {
+	return func(ctx context.Context, s *Scheduler, work func()) {
+		upkeep(kind)(WithUrgency(ctx, func() float64 { return urgency }), s, work)
+	}
+}
+
 // compete runs workers for so long, and returns the cores that each got.
 func compete(t *testing.T, s *Scheduler, lasting time.Duration, workers ...worker) []float64 {
 	ctx, cancel := context.WithTimeout(t.Context(), lasting)
@@ -78,6 +84,9 @@ func TestHowCoresAreDivided(t *testing.T) {
 		"a flood doesn't slow staging":       {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.73, 0.068, 0.068, 0.068, 0.068}},
 		"the front takes only its core":      {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
 		"a large push slows a search little": {1, []worker{long(1), upkeep(Bulk), upkeep(Merging)}, []float64{0.78, 0.146, 0.073}},
+		"urgent merges get twice as much":    {1, []worker{request(search), urgent(5, Merging)}, []float64{1, 0.4}},
+		"a share rises by degrees":           {1, []worker{request(search), urgent(0.5, Bulk)}, []float64{1, 0.3}},
+		"long searches yield to urgent work": {1, []worker{long(1), urgent(1, Bulk), urgent(1, Merging)}, []float64{0.31, 0.23, 0.46}},
 		"a full front starves nothing":       {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},
 	} {
 		synctest.Test(t, func(t *testing.T) {

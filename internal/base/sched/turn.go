@@ -28,15 +28,19 @@ type Turn struct {
 	inFront bool
 	// resumed is when it last went back to work.
 	resumed time.Time
-	// began is set for upkeep.
-	began time.Time
+	// urgencyNow is set for upkeep that may become urgent.
+	urgencyNow func() float64
 
 	// The scheduler's lock guards these. served is the time that it has had, and its slice ends when that is sliceEnds.
 	served, sliceEnds time.Duration
+	// began is what its lane had been served when it joined.
+	began time.Duration
 	// seen is when it joined the queue, got its core, or last yielded.
 	seen    time.Time
 	owner   *owner
 	hasCore bool
+	// urgency is as of when it last joined the queue.
+	urgency float64
 	granted chan struct{}
 }
 
@@ -95,8 +99,12 @@ func (t *Turn) keepsCore() bool {
 
 // awaitCore goes to the queue, and returns with a core, at the deadline, or when ctx ends.
 func (t *Turn) awaitCore() {
-	s, began := t.s, time.Now()
+	s, began, urgency := t.s, time.Now(), 0.0
+	if t.urgencyNow != nil {
+		urgency = min(max(t.urgencyNow(), 0), 1)
+	}
 	s.mu.Lock()
+	t.urgency = urgency
 	t.leave()
 	if t.owner == nil {
 		t.granted = make(chan struct{}, 1)

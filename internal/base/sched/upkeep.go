@@ -8,7 +8,18 @@ import (
 // yieldEvery is how long upkeep works between two looks at the queue, however often it calls Pause.
 const yieldEvery = 150 * time.Microsecond
 
-type turnKey struct{}
+type (
+	turnKey    struct{}
+	urgencyKey struct{}
+)
+
+// WithUrgency raises the share of the upkeep that is begun under a context, as urgency goes from 0 to 1. That is called
+// whenever the job waits for a core, with no lock held.
+//
+// With a fixed share, searches can starve the merges that keep them cheap. They then get dearer, and starve those further.
+func WithUrgency(ctx context.Context, urgency func() float64) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, urgency)
+}
 
 // Whole is Sliced for a job that never pauses, and so may take locks. A search that arrives meanwhile must share its core.
 func (s *Scheduler) Whole(ctx context.Context, kind Lane, job func() error) error {
@@ -18,7 +29,8 @@ func (s *Scheduler) Whole(ctx context.Context, kind Lane, job func() error) erro
 // Sliced waits for a free core, and runs a job of any length. The job gives way where it calls
 // Pause, which it must do on its own goroutine and with no lock held. It must start no other such job.
 func (s *Scheduler) Sliced(ctx context.Context, kind Lane, job func(context.Context) error) error {
-	t := &Turn{s: s, ctx: ctx, lane: kind, began: time.Now()}
+	t := &Turn{s: s, ctx: ctx, lane: kind}
+	t.urgencyNow, _ = ctx.Value(urgencyKey{}).(func() float64)
 	t.awaitCore()
 	defer t.End()
 	if err := ctx.Err(); err != nil {
@@ -27,9 +39,10 @@ func (s *Scheduler) Sliced(ctx context.Context, kind Lane, job func(context.Cont
 	return job(context.WithValue(ctx, turnKey{}, t))
 }
 
-// due orders a lane of upkeep. A short job passes a long one only until that has had a quarter of its time.
-// If the least served always went first, then on busy cores all long jobs would be begun, and none finished.
-func (t *Turn) due() time.Time { return t.began.Add(4 * t.served) }
+// due orders a lane of upkeep. A short job passes a long one only while that has had a sixteenth of the lane's time since it began.
+// If the least served always went first, then all long jobs would be begun, and none finished. And by the clock on
+// the wall, a long job on busy cores never has its part, so every short one would wait for its end.
+func (t *Turn) due() time.Duration { return t.began + 16*t.served }
 
 // Pause returns ctx's error. In a job of Sliced, it first gives way to whatever should go before.
 func Pause(ctx context.Context) error {

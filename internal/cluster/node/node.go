@@ -37,6 +37,8 @@ const (
 	retryPause = 250 * time.Millisecond
 	// smallStages is how many small slices are fetched and staged at once. Most of their time is the fetch.
 	smallStages = 32
+	// leastMerges may be under way at once, so that long ones keep no other replica from its short ones. They take turns on the cores.
+	leastMerges = 8
 	// restores bounds the downloads, each of which is itself parallel.
 	restores = 2
 )
@@ -95,7 +97,7 @@ func New(config Config) *Node {
 	n := &Node{
 		Config: config, readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
-		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
+		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
 	n.prover = storeproof.New(config.Store)

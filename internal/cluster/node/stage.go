@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,6 +25,8 @@ const (
 	largeBytes = 144 << 20
 	// firstFetch is how long a feeder gets for a small slice before another is tried. It doubles each time.
 	firstFetch = 2 * time.Second
+	// A push's share of the cores rises from calmAge on, which a flood's bounded backlog stays under, until urgentAge.
+	calmAge, urgentAge = 4 * time.Second, 12 * time.Second
 	// deliveredBytes holds a few of the largest ticks.
 	deliveredBytes = 16 << 20
 )
@@ -64,10 +67,15 @@ func (s share) weight(cores float64) int64 {
 
 // stage starts staging pushes. Small ones that share a bundle share its fetch. The caller holds mu.
 func (r *replica) stage(pushes []*wire.Push) {
+	if len(pushes) == 0 {
+		return
+	}
+	received := time.Now()
+	aging := sched.WithUrgency(r.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
 	small := map[string][]share{}
 	for _, push := range pushes {
 		s := &staging{push: push, mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
-		s.ctx, s.cancel = context.WithCancel(r.ctx)
+		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
 		if len(push.Bundles) == 1 && push.Bytes < smallPush {

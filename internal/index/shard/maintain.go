@@ -112,6 +112,7 @@ func (s *Shard) nextContentMerge(quiet time.Duration) job {
 
 // mergeBuffered bounds the segments in memory while Maintain is busy or behind.
 // Only one small push at a time does it, or on busy cores all would come to be held up by merges of their own.
+// It leaves the text of a large push to that.
 func (s *Shard) mergeBuffered(ctx context.Context, lane sched.Lane) error {
 	if lane == sched.Staging {
 		if !s.mergingBuffered.CompareAndSwap(false, true) {
@@ -121,7 +122,9 @@ func (s *Shard) mergeBuffered(ctx context.Context, lane sched.Lane) error {
 	}
 	s.write.Lock()
 	var merge job
-	if buffered := s.chooseUnindexed(2 * segment.BufferedText); len(buffered) > 0 {
+	buffered := s.chooseUnindexed(2 * segment.BufferedText)
+	isAnothers := lane == sched.Staging && s.largeStages.Load() > 0 && textBytes(buffered) > searchedText
+	if len(buffered) > 0 && !isAnothers {
 		merge = s.contentMerge(buffered, false)
 	}
 	s.write.Unlock()

@@ -98,6 +98,8 @@ type Shard struct {
 	lastSave *manifestFile // under saving
 	pushed   atomic.Int64  // see Saved.Pushed
 	searched atomic.Bool
+	// largeStages counts the calls of Stage that are at work on a large push.
+	largeStages atomic.Int32
 	// mergingBuffered says that a small push is in mergeBuffered.
 	mergingBuffered atomic.Bool
 	reindexed       atomic.Uint64 // the bytes done of the outdated segment that is being merged

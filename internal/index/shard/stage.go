@@ -141,6 +141,8 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice && s.NamedBytes(ops) <= smallSlice {
 			return s.stageBatch(ctx, sched.Staging, p, batches[0])
 		}
+		s.largeStages.Add(1)
+		defer s.largeStages.Add(-1)
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
 			group.Go(func() error {
