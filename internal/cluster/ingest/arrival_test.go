@@ -136,3 +136,20 @@ func TestAHeaderThatNeverComesIsRefused(t *testing.T) {
 	require.Equal(t, api.CodeInvalidRequest, outcome(err))
 	require.Less(t, len(packed)-sent.Len(), headerWithin+headerStep)
 }
+
+func TestASmallPushDoesNotWaitForAClientThatStopsWithinItsHeader(t *testing.T) {
+	keepDecodersApart(t)
+	synctest.Test(t, func(t *testing.T) {
+		const window = 8 << 20
+		c := newCluster(t)
+		c.budget.small = newPool(1)
+		text := body(repoNumber(1), inline("a", "1")).Bytes()
+		start := zstdFrame(t, text[:10], window)
+		finish := c.halted(append(start, zstdFrame(t, text[10:], window)...), len(start), "zstd")
+		began := time.Now()
+		_, err := c.Push(t.Context(), Sender{}, streamed(t, body(full("c1"), bulk("v", 20, 8000)...), window), "zstd", false)
+		require.NoError(t, err)
+		require.Zero(t, time.Since(began))
+		require.Equal(t, "ok", finish())
+	})
+}

@@ -89,17 +89,28 @@ func (in *Ingester) openBody(ctx context.Context, memory *claim, body io.Reader,
 	return r, nil
 }
 
-// peekHeader reads a push's header, and keeps no decoder.
+// peekHeader reads a push's header, and keeps no decoder. A zstd window that has to wait for the client counts as a large push's.
 func (in *Ingester) peekHeader(ctx context.Context, who party, body *arrival) (*api.PushHeader, error) {
+	read := func(memory *pool, from io.Reader) (*api.PushHeader, error) {
+		lines, err := in.openBody(ctx, memory.claim(who), from, body.encoding)
+		if err != nil {
+			return nil, err
+		}
+		defer lines.close()
+		return lines.header()
+	}
 	if body.encoding == "zstd" {
-		awaitFirstBlock(body.peek()) // Its window then waits for no slow client.
+		awaitFirstBlock(body.peek())
+		needsMore := false
+		header, err := read(in.budget.small, io.MultiReader(bytes.NewReader(body.head), readerFunc(func([]byte) (int, error) {
+			needsMore = true
+			return 0, io.ErrNoProgress
+		})))
+		if err == nil || !needsMore {
+			return header, err
+		}
 	}
-	lines, err := in.openBody(ctx, in.budget.small.claim(who), body.peek(), body.encoding)
-	if err != nil {
-		return nil, err
-	}
-	defer lines.close()
-	return lines.header()
+	return read(in.budget.large, body.peek())
 }
 
 // close may be called again.

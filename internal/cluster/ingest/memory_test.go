@@ -303,11 +303,10 @@ func TestPathsThatPackBadlyAreCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.must(full("c1"), inline("a", "1"))
-		c.budget.large = newPool(sparePathMemory * 3 / 2)
 		finish := c.stalled(body(change("c1", "c2"), lines...), len(lines)-1)
 		time.Sleep(time.Second)
-		require.Negative(t, c.budget.large.free(), "it is charged while its client is slow")
-		require.Equal(t, api.CodeRateLimited, c.push(change("c1", "other"), lines...))
+		require.Less(t, c.budget.large.free(), int64(largeMemory-sparePathMemory*3/2), "it is charged while its client is slow")
+		c.must(repoNumber(1), bulk("v", 150, 8000)...)
 		require.Equal(t, "ok", finish())
 		c.must(change("c2", "c3"), lines...)
 		c.requireAllGivenBack()
