@@ -245,3 +245,20 @@ func TestAWaitEndsAtTheDeadline(t *testing.T) {
 		require.Zero(t, s.BehindWait())
 	})
 }
+
+func TestAShortMergePassesLongOnesOnACoreThatSearchesFill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var took time.Duration
+		short := func(ctx context.Context, s *Scheduler, work func()) {
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			_ = s.Whole(ctx, Merging, func() error {
+				work()
+				return nil
+			})
+			took = time.Since(began)
+		}
+		compete(t, newForTest(1), 4*time.Second, request(search), upkeep(Merging), upkeep(Merging), upkeep(Merging), short)
+		require.Less(t, took, 2*period)
+	})
+}

@@ -39,10 +39,17 @@ func (s *Scheduler) Sliced(ctx context.Context, kind Lane, job func(context.Cont
 	return job(context.WithValue(ctx, turnKey{}, t))
 }
 
-// due orders a lane of upkeep. A short job passes a long one only while that has had a sixteenth of the lane's time since it began.
+// due orders a lane of upkeep. A short job passes a long one only while that has had its part of the lane's time since it began.
 // If the least served always went first, then all long jobs would be begun, and none finished. And by the clock on
 // the wall, a long job on busy cores never has its part, so every short one would wait for its end.
-func (t *Turn) due() time.Duration { return t.began + 16*t.served }
+func (t *Turn) due() time.Duration {
+	// Eight long merges may be under way, and must leave half of the lane to short ones.
+	const usualParts, mergingParts = 4, 16
+	if t.lane == Merging {
+		return t.began + mergingParts*t.served
+	}
+	return t.began + usualParts*t.served
+}
 
 // Pause returns ctx's error. In a job of Sliced, it first gives way to whatever should go before.
 func Pause(ctx context.Context) error {
