@@ -47,6 +47,10 @@ type intake struct {
 	turns   *rate.Limiter
 	ceiling float64
 
+	// lastDelay is what the last search found, at lastSeen.
+	lastDelay time.Duration
+	lastSeen  time.Time
+
 	// These are for the step that began at since.
 	since  time.Time
 	delays []time.Duration
@@ -55,6 +59,16 @@ type intake struct {
 
 // Watch has the queue hold new searches back while delay is long. That says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
+
+// SearchDelay returns how long searches now wait for the gateways' cores, or zero if none has come lately. Pushes give way by it, long before a search is refused.
+func (q *Queue) SearchDelay() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.intake.lastSeen) > intakeStep {
+		return 0
+	}
+	return q.intake.lastDelay
+}
 
 func (in *intake) hasTurn(now time.Time) bool { return in.turns == nil || in.turns.TokensAt(now) >= 1 }
 
@@ -76,6 +90,7 @@ func (in *intake) limit() float64 {
 // observe takes the delay that a search has found on its arrival.
 func (in *intake) observe(delay time.Duration, now time.Time) {
 	in.delays = append(in.delays, delay)
+	in.lastDelay, in.lastSeen = delay, now
 	if now.Sub(in.since) >= intakeStep && len(in.delays) >= fewestDelays {
 		in.endStep(now)
 	}

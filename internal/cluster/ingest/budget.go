@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	turnsPerCore = 32
 	// longestTurn ends the turn of a push that waits for its client or the store, and not for a core.
 	longestTurn = 100 * time.Millisecond
+	// calmDelay is the longest that a search waits for a core until the cores are full.
+	calmDelay = 10 * time.Millisecond
 	// leastRate pushes a second begin whatever the shards' backlog. So a person's push waits little behind an import,
 	// and the gateway soon hears of a higher rate. It goes by firstRate until it has heard any.
 	leastRate, firstRate = 10, 1000
@@ -48,6 +51,7 @@ type budget struct {
 	places places
 	// The holder of line is the next to have a turn.
 	line                         *pool
+	searchDelay                  func() time.Duration
 	starts                       *rate.Limiter
 	turns                        chan struct{}
 	ahead                        aheadFile
@@ -55,12 +59,12 @@ type budget struct {
 	cores                        *cores
 }
 
-func newBudget(awaitIdle func()) *budget {
+func newBudget(awaitIdle func(), searchDelay func() time.Duration) *budget {
 	return &budget{
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
 		line:   newPool(1), turns: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
-		cores: newCores(awaitIdle), starts: rate.NewLimiter(firstRate, firstRate),
+		cores: newCores(awaitIdle), searchDelay: searchDelay, starts: rate.NewLimiter(firstRate, firstRate),
 	}
 }
 
@@ -71,7 +75,7 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (endTurn func(), err 
 	defer cancel()
 	first := b.line.claim(who)
 	defer first.end()
-	if first.take(ctx, 1) && b.starts.Wait(ctx) == nil {
+	if first.take(ctx, 1) && b.starts.Wait(ctx) == nil && wait.Sleep(ctx, b.pauseForSearches()) {
 		select {
 		case b.turns <- struct{}{}:
 			end := sync.OnceFunc(func() { <-b.turns })
@@ -84,6 +88,11 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (endTurn func(), err 
 		}
 	}
 	return nil, b.places.refusal()
+}
+
+// pauseForSearches spaces the turns while searches wait. Much of a push's work, as in net/http and the garbage collector, can't wait for idleness.
+func (b *budget) pauseForSearches() time.Duration {
+	return min((b.searchDelay()-calmDelay)/4, time.Second/leastRate)
 }
 
 // followRate takes the catalog's GetRepoResponse.push_rate. A second's worth may begin at once.

@@ -90,3 +90,18 @@ func TestClientsThatComeBackWhenTheyAreToldFindRoom(t *testing.T) {
 		require.Less(t, time.Since(began), flood*work*5/4, "the gateway seldom stood idle")
 	})
 }
+
+func TestPushesBeginFurtherApartWhileSearchesWait(t *testing.T) {
+	for delay, apart := range map[time.Duration]time.Duration{calmDelay: 0, 3 * calmDelay: calmDelay / 2, time.Minute: time.Second / leastRate} {
+		synctest.Test(t, func(t *testing.T) {
+			c, began := newCluster(t), time.Now()
+			c.budget.searchDelay = func() time.Duration { return delay }
+			var pushes sync.WaitGroup
+			for i := range 10 {
+				pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i))) })
+			}
+			pushes.Wait()
+			require.Equal(t, 10*apart, time.Since(began))
+		})
+	}
+}
