@@ -21,6 +21,8 @@ const (
 	leastRate = 30
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
 	fewestDelays = 3
+	// Pushes wait before searches do. So beside pushes, no bound is set until those that had begun have had pushesGiveWay to end.
+	pushesGiveWay = 700 * time.Millisecond
 	// The bound is lifted once it is unusedBy times what is asked for.
 	unusedBy = 3
 	// While more searches wait than can begin in longestLine, each is refused after one part in impatience of its patience.
@@ -51,6 +53,9 @@ type intake struct {
 	lastDelay time.Duration
 	lastSeen  time.Time
 
+	// lastPush is when a push last asked for that. overloadedSince is when the steps that were overloaded began, or zero.
+	lastPush, overloadedSince time.Time
+
 	// These are for the step that began at since.
 	since  time.Time
 	delays []time.Duration
@@ -60,10 +65,11 @@ type intake struct {
 // Watch has the queue hold new searches back while delay is long. That says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
 
-// SearchDelay returns how long searches now wait for the gateways' cores, or zero if none has come lately. Pushes give way by it, long before a search is refused.
+// SearchDelay returns how long searches now wait for the gateways' cores, or zero if none has come lately. Each push asks before it begins, and gives way by it.
 func (q *Queue) SearchDelay() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.intake.lastPush = time.Now()
 	if time.Since(q.intake.lastSeen) > intakeStep {
 		return 0
 	}
@@ -109,7 +115,13 @@ func (in *intake) endStep(now time.Time) {
 	asked, used := float64(len(in.delays))/lasted.Seconds(), float64(in.begun)/lasted.Seconds()
 	in.since, in.delays, in.begun = now, in.delays[:0], 0
 	overloaded := median > toleratedDelay
+	if !overloaded {
+		in.overloadedSince = time.Time{}
+	} else if in.overloadedSince.IsZero() {
+		in.overloadedSince = now
+	}
 	switch {
+	case in.turns == nil && now.Sub(in.lastPush) < pushesGiveWay && now.Sub(in.overloadedSince) < pushesGiveWay:
 	case in.turns == nil && overloaded && used > leastRate:
 		in.ceiling = firstCeiling * used
 		in.turns = rate.NewLimiter(rate.Limit(in.ceiling), fewestDelays)

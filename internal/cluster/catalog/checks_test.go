@@ -141,7 +141,7 @@ func TestAPushWhoseCallerLeavesDuringASlowCheckDoesNotLand(t *testing.T) {
 		c.pinObjects()
 		c.storeDelay.Store(int64(slowRequest))
 		// The check passes before it counts as abandoned.
-		ctx, cancel := context.WithTimeout(t.Context(), 3*slowRequest-time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*slowRequest-time.Second)
 		defer cancel()
 		cmd := acceptOf("o/a", c.upload(c.store, "bundle"))
 		_, err := storeproof.New(c.store).Submit(ctx, storeproof.Catalog{Marker: c.marker, Submit: c.Submit}, cmd)
