@@ -107,11 +107,17 @@ func findsExcerpts(w *world, docs []oracle.Doc, blobs []string) {
 	}
 }
 
+// readTree reads what a plain folder yields: its files, hidden ones too, but nothing in a hidden folder.
 func readTree(t *testing.T, root string) (docs []oracle.Doc, blobs []string) {
 	tree := os.DirFS(root)
 	require.NoError(t, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		switch {
+		case err != nil:
 			return err
+		case entry.IsDir() && path != "." && strings.HasPrefix(entry.Name(), "."):
+			return fs.SkipDir
+		case entry.IsDir():
+			return nil
 		}
 		var content []byte
 		if entry.Type().IsRegular() {
