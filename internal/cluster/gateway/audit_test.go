@@ -84,6 +84,7 @@ func TestTheAuditLogSaysWhoReadWhat(t *testing.T) {
 	session := c.signIn(token)
 	signIn := c.find(func(e audit.Entry) bool { return e.Action == "sign_in" })
 	require.Equal(t, []string{id, signIn.Token.ID}, []string{signIn.TokenID, c.entryOf(c.ok("", "GET search?q=abc", "", session...)).TokenID})
+	require.Equal(t, &audit.Token{ID: signIn.Token.ID, User: "u1"}, c.entryOf(c.ok("", "DELETE session", "", session...)).Token)
 	admins := c.entryOf(c.ok(root, "GET search?q=abc", ""))
 	require.Equal(t, []any{true, ""}, []any{admins.Admin, admins.TokenID})
 

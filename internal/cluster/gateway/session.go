@@ -115,25 +115,24 @@ func (s *Server) endSession(c *call) error {
 	}
 	hash := auth.Cookie(cookie.Value).Hash()
 	// Anyone can send a cookie, and only a live one is worth an entry in the log.
-	live, err := s.isLive(c, hash)
-	if !live {
+	owner, err := s.ownerOfSession(c, hash)
+	if !owner.GetLive() {
 		return err
 	}
-	c.trail.Token = &audit.Token{ID: hex.EncodeToString(hash[:])}
+	c.trail.Token = &audit.Token{ID: hex.EncodeToString(hash[:]), User: owner.User}
 	_, err = s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: hash[:]}}})
 	return err
 }
 
-// isLive reports whether a session works, or would if its user were back on the roster.
-func (s *Server) isLive(c *call, hash auth.TokenHash) (bool, error) {
-	works, err := s.auth.Works(c.r.Context(), hash)
-	if works || err != nil {
-		return works, err
+// ownerOfSession counts a session as live if it works, or would if its user were back on the roster.
+func (s *Server) ownerOfSession(c *call, hash auth.TokenHash) (*wire.TokenOwner, error) {
+	who, err := s.auth.Confirm(c.r.Context(), auth.Principal{Role: auth.Unknown, Proof: auth.ByCookie, Token: hash})
+	if !api.HasCode(err, api.CodeUnauthenticated) {
+		return &wire.TokenOwner{Live: err == nil, User: who.User}, err
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	owner, err := s.newTokens.ownerOf(ctx, hash[:])
-	return owner.GetLive(), err
+	return s.newTokens.ownerOf(ctx, hash[:])
 }
 
 func (c *call) clearCookie() { c.setCookie("", -1) }
