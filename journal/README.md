@@ -3,6 +3,23 @@
 Each entry is one design decision: the problem, the options and their numbers, and what went wrong.
 Bugs have [an index of their own](bugs/README.md).
 
+## Ten to read first
+
+1. [snapshot-protocol](snapshot-protocol.md): one epoch stands for every commit.
+2. [index-layout](index-layout.md): postings point to blocks.
+3. [planner](planner.md): a regex becomes required substrings.
+4. [ranked-scan](ranked-scan.md): a page stops early, in one order.
+5. [sights](sights.md): a search's time tells nothing of private code.
+6. [dead-files](dead-files.md): a deleted file costs a search nothing.
+7. [owners-of-ranges](owners-of-ranges.md): one search reaches 1,000 processes.
+8. [bundles-and-group-commit](bundles-and-group-commit.md): a push becomes durable.
+9. [one-measure-of-cost](one-measure-of-cost.md): all work is counted and shared.
+10. [history-has-an-identity](history-has-an-identity.md): no old disk passes for a current one.
+
+## All entries
+
+A decision is current unless its row says that it is superseded. A record tells of one run or review, and decides nothing.
+
 | Entry | Decides |
 |---|---|
 | **Consistency** | |
@@ -11,18 +28,18 @@ Bugs have [an index of their own](bugs/README.md).
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |
 | [catalog-proves-itself](catalog-proves-itself.md) | How the catalog knows that its database has no hole |
-| [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
+| [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease. **Superseded by [order-of-writes-and-reads](order-of-writes-and-reads.md)** |
 | [rosters](rosters.md) | How a large team changes at once, in short entries |
 | [order-of-writes-and-reads](order-of-writes-and-reads.md) | Why the lease went again, and how an abandoned write is kept from landing late |
 | [witnesses](witnesses.md) | How a search begins while etcd can neither write nor elect |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
-| [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up |
+| [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
-| [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's |
+| [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
 | [what-proves-a-store](what-proves-a-store.md) | Why a clean stop proves nothing, and why a copy is listed in full |
-| [read-not-run-gateways](read-not-run-gateways.md) | What became of the faults under stress and on a search's way that a review had only read, or seen once |
-| [read-not-run-store](read-not-run-store.md) | What became of the faults in the log and the store that a review had only read |
-| [read-not-run-shards](read-not-run-shards.md) | The same for shards |
+| [read-not-run-gateways](read-not-run-gateways.md) | What became of the faults under stress and on a search's way that a review had only read, or seen once. **A record** |
+| [read-not-run-store](read-not-run-store.md) | What became of the faults in the log and the store that a review had only read. **A record** |
+| [read-not-run-shards](read-not-run-shards.md) | The same for shards. **A record** |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
@@ -44,11 +61,11 @@ Bugs have [an index of their own](bugs/README.md).
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
-| [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches |
+| [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
-| [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short |
+| [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
-| [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
+| [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | **Queries** | |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
 | [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |
@@ -60,14 +77,14 @@ Bugs have [an index of their own](bugs/README.md).
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 | **A search across the cluster** | |
 | [missing-or-late](missing-or-late.md) | When a shard that hasn't answered is called missing, and when the gateway has run out of time |
-| [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed |
+| [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed. **Partly superseded by [owners-of-ranges](owners-of-ranges.md)** |
 | [width-benchmark](width-benchmark.md) | How one machine collapses as 1,000 processes did |
 | [owners-of-ranges](owners-of-ranges.md) | How gateways share a wide search's packets, and what each step gained |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
-| [fan-out](fan-out.md) | How hedges and relays began |
-| [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |
-| [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
+| [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |
+| [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing. **Partly superseded by [owners-of-ranges](owners-of-ranges.md) and [placement-through-outages](placement-through-outages.md)** |
+| [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected. **Partly superseded by [placement-through-outages](placement-through-outages.md)** |
 | [placement-through-outages](placement-through-outages.md) | What is rebuilt when many machines are lost, where, and how the layout goes back |
 | [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
@@ -80,27 +97,27 @@ Bugs have [an index of their own](bugs/README.md).
 | [bundles-and-group-commit](bundles-and-group-commit.md) | How pushes share writes to the object store |
 | [trees](trees.md) | How a repository's files are stored and compared |
 | [s3-client](s3-client.md) | How a small S3 store is used safely, and the hedge that lost data |
-| [cluster-of-3d6f28c](cluster-of-3d6f28c.md) | What the first release did on 2,000 shards |
-| [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak |
+| [cluster-of-3d6f28c](cluster-of-3d6f28c.md) | What the first release did on 2,000 shards. **A record** |
+| [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak. **A record** |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
-| [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals |
+| [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals. **Partly superseded by [healing-deletes-nothing](healing-deletes-nothing.md)** |
 | [healing-deletes-nothing](healing-deletes-nothing.md) | What a shard keeps while a repository is damaged, and who says when that ends |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
-| [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
-| [sources](sources.md) | How a repository stays with its source, its name and its readers |
+| [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
+| [sources](sources.md) | How a repository stays with its source, its name and its readers. **Partly superseded by [guesses](guesses.md)** |
 | [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
-| [breaking-the-rules](breaking-the-rules.md) | What held, and what broke, when the rules for folders, stores and healing were tried by one who hadn't written them |
-| [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
+| [breaking-the-rules](breaking-the-rules.md) | What held, and what broke, when the rules for folders, stores and healing were tried by one who hadn't written them. **A record** |
+| [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
 | [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
-| [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read |
+| [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read. **A record** |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
-| [sights](sights.md) | How a search's time is kept from telling of private code |
+| [sights](sights.md) | How a search's time is kept from telling of private code. **Partly superseded by [dead-files](dead-files.md)** |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
 | [web-page](web-page.md) | How the page shows others' code with no build step |
@@ -111,9 +128,9 @@ Bugs have [an index of their own](bugs/README.md).
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
-| [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |
-| [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found |
-| [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies |
-| [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
+| [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits. **A record** |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push. **A record** |
+| [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found. **A record** |
+| [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies. **A record** |
+| [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why. **A record** |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |

@@ -43,7 +43,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 
 func TestIndexesListEveryPage(t *testing.T) {
 	for index, pages := range map[string][]string{
-		"README.md":              glob(t, "docs/*.md", "docs/*/*.md"),
+		"docs/README.md":         glob(t, "docs/[a-z]*.md", "docs/*/*.md"),
 		"journal/README.md":      glob(t, "journal/[a-z]*.md"),
 		"journal/bugs/README.md": glob(t, "journal/bugs/[a-z]*.md"),
 	} {

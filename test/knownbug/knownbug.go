@@ -2,7 +2,7 @@
 //
 // Such a test runs in a process of its own, so a panic, a hang or a data race in it harms no other.
 // It is then skipped whatever came of it, and says whether the bug still shows. Every bug that has
-// such a test is under "Known issues" in the README.
+// such a test is in docs/known-issues.md.
 package knownbug
 
 import (
