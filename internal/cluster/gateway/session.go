@@ -66,8 +66,15 @@ func (s *Server) checkSignIn(c *call) (*auth.Session, error) {
 		return nil, err
 	}
 	// Every request would refuse someone who isn't on the roster. Refusing them now keeps strangers at a public host from adding rows.
-	c.who, err = s.auth.Confirm(c.r.Context(), session.Who)
+	c.become(session.Who)
+	_, err = s.auth.Confirm(c.r.Context(), c.who)
 	return session, err
+}
+
+// become makes a request that came in as no one's that of whoever has signed in with it.
+func (c *call) become(who auth.Principal) {
+	who.Address = c.who.Address
+	c.who = who
 }
 
 // signIn begins a session in place of any that the browser had.
@@ -79,7 +86,7 @@ func (s *Server) signIn(c *call) error {
 	if session.Who.Role == auth.Pusher {
 		return state.ErrPushOnly()
 	}
-	c.who = session.Who // The writes fail if the token ends meanwhile.
+	c.become(session.Who) // The writes fail if the token ends meanwhile.
 	if err := s.endSession(c); err != nil {
 		return err
 	}

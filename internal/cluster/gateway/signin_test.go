@@ -239,3 +239,15 @@ func TestRequireSignInLeavesAnonymousCallersOnlyTheWayIn(t *testing.T) {
 	c.refused(api.CodeNotFound, "", "POST session/start", "")
 	c.refused(api.CodeNotFound, "", "POST session", `{"code": "c", "state": "s", "pending": "p"}`)
 }
+
+func TestTheAuditLogSaysWhereEachSignInCameFrom(t *testing.T) {
+	c := startAudited(t, withProvider(t, auth.GitHub, authtest.NewHost(t, auth.GitHub, publicURL), authtest.ClientSecret))
+	requireRecorded := func(status int, body string) {
+		got := c.entryOf(c.call("", "POST session", body))
+		require.Equal(t, []any{status, "host:17", "127.0.0.1"}, []any{got.Status, got.User, got.Address})
+	}
+	requireRecorded(http.StatusUnauthorized, jsonOf(c.visitProvider()))
+	c.ok(root, "PUT teams/host/accounts", `{"members": ["host:17"]}`)
+	requireRecorded(http.StatusOK, jsonOf(c.visitProvider()))
+	requireRecorded(http.StatusOK, jsonOf(api.SignInRequest{Token: c.token("host:17")}))
+}
