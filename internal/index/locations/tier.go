@@ -49,13 +49,6 @@ func BestOfRole(tier uint8) (best, public uint8) {
 	return best, best + mostPopular
 }
 
-// FromVersion1 returns the best tier, and the best public one, of a location that version 1 gave a tier.
-// That had four steps of popularity for each role, each of which is now two.
-func FromVersion1(tier uint8) (best, public uint8) {
-	best, public = BestOfRole(tier / 4 * Standings)
-	return best, public + tier%4*2
-}
-
 // TierSet has a bit for each of some tiers.
 type TierSet uint64
 

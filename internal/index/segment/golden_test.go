@@ -52,17 +52,15 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	}
 }
 
-// The signatures of version 2 have 5-grams in place of 6-grams.
+// Earlier versions are read only to be indexed again.
 func TestSegmentsOfVersions2And3StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
 	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed"} {
 		s, err := Open(disk.Local().Path("testdata/" + name + ".segment"))
 		require.NoError(t, err)
-		require.True(t, s.Outdated() && !s.LacksNames())
+		require.True(t, s.Outdated())
 		requireDocs(t, s, docs)
-		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
-		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
 		s.Release()
 	}
 }
@@ -75,8 +73,6 @@ func TestSegmentsOfVersion1StillRead(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, s.Outdated())
 		requireDocs(t, s, docs)
-		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
-		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
 		_, err = copyAll(s, docs)
 		require.ErrorContains(t, err, "indexed again")
 		s.Release()

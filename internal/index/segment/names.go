@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
-// These queries use the lists of words and definitions, unless a segment LacksNames.
+// These queries use the lists of words and definitions.
 
 func requiring(literal grams.Literal) *clause {
 	return &clause{op: planner.Literal, literal: literal}

@@ -18,7 +18,7 @@ type Query struct {
 	refinement func() *clause
 }
 
-// Refined returns a query that also uses a plan from planner.Refine, in the segments that have lists for it.
+// Refined returns a query that also uses a plan from planner.Refine.
 func (q *Query) Refined(plan func() *planner.Plan) *Query {
 	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan()) })}
 }
@@ -32,7 +32,7 @@ func (q *Query) Rough() *Query {
 
 // refinementOf returns a query's further condition, or nil.
 func (s *Segment) refinementOf(q *Query) *clause {
-	if q.refinement == nil || s.outdated {
+	if q.refinement == nil {
 		return nil
 	}
 	if c := q.refinement(); c.op != planner.All {

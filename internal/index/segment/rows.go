@@ -32,16 +32,12 @@ func staysSmall(path disk.Path, text uint64, docs int) bool {
 
 // intersectRows clears the blocks of w whose signatures lack one of a literal's rows.
 func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
-	rows := literal.Rows
-	if s.version < signsSixgrams {
-		rows = rows[literal.SixgramRows:]
-	}
 	width := (uint64(s.blocks) + 7) / 8
 	if s.listBytes < width {
 		s.fail("the rows are too short")
 	}
 	last := s.listBytes/width - 1
-	for _, row := range rows {
+	for _, row := range literal.Rows {
 		start := (uint64(row) & last) * width
 		s.scratch.work += costOfLookup
 		w.IntersectBytes(s.rows[start : start+width+postings.Slack])

@@ -15,9 +15,8 @@ type Literal struct {
 	// Slots are distinct, and those likely to say most come first: rare trigrams,
 	// 6-grams, frequent trigrams outside of those, and then the rest.
 	Slots []uint32
-	// Rows are the bits of a signature that those slots set. The first SixgramRows are those of 6-grams.
-	Rows        []uint32
-	SixgramRows int
+	// Rows are the bits of a signature that those slots set. Those of 6-grams say most, and come first.
+	Rows []uint32
 
 	fivegrams []uint32
 }

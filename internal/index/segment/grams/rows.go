@@ -33,7 +33,6 @@ func newLiteral(slots ...uint32) Literal {
 			lit.Rows = append(lit.Rows, slotRow(slot))
 		}
 	}
-	lit.SixgramRows = len(lit.Rows)
 	for _, slot := range slots {
 		if isWord(slot) {
 			lit.Rows = append(lit.Rows, familyRow(slot))
