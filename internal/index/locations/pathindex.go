@@ -1,49 +1,30 @@
 package locations
 
-import (
-	"math/bits"
+import "github.com/spur-search/spur/internal/index/segment"
 
-	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/index/segment"
-)
-
-// lineFinder says which line of a run's index of paths each position has. It takes two bits a position.
-type lineFinder []lineWord
-
-// lineWord covers 64 positions.
-type lineWord struct {
-	// starts has a bit for each that is the first of a line, and before counts the lines that start earlier.
-	starts uint64
-	before uint32
-}
-
-func (r *Run) newLineFinder(pacer *sched.Pacer) lineFinder {
-	finder := make(lineFinder, r.Positions()/64+1)
-	for _, position := range r.lines {
-		pacer.Did(perRow)
-		finder[position/64].starts |= 1 << (position % 64)
-	}
-	for i := 1; i < len(finder); i++ {
-		finder[i].before = finder[i-1].before + uint32(bits.OnesCount64(finder[i-1].starts))
-	}
-	return finder
-}
-
-func (finder lineFinder) lineOf(position uint32) uint32 {
-	word := &finder[position/64]
-	return word.before + uint32(bits.OnesCount64(word.starts<<(63-position%64))) - 1
-}
+// lineOf returns the line of the index of paths that has a position.
+func (r *Run) lineOf(position uint32) uint32 { return uint32(gallop(r.lines, position+1) - 1) }
 
 // WithPath returns a superset of the positions in a sight whose path satisfies a plan. It has none that is out of sight.
 func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) segment.Iterator {
 	if r.pathIndex == nil {
 		return r.Seen(v)
 	}
-	var lines *segment.Sight
-	if v != nil {
-		lines = &v.lines
+	if v == nil {
+		return r.inLines(nil, r.pathIndex.Using(scratch).Candidates(q))
 	}
-	candidates := r.pathIndex.Seeing(scratch, lines).Candidates(q)
+	public := r.inLines(v, r.pathIndex.Seeing(scratch, &v.lines).Candidates(q))
+	switch own := v.own.withPath(q, scratch); {
+	case own.Estimate() == 0:
+		return public
+	case public.Estimate() == 0:
+		return own
+	default:
+		return segment.Or(public, own)
+	}
+}
+
+func (r *Run) inLines(v *Sight, candidates *segment.Candidates) segment.Iterator {
 	if candidates.Estimate() == 0 {
 		return segment.Empty
 	}

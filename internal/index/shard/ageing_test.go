@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 )
@@ -69,4 +70,16 @@ func TestALargeRepositoryThatIsMadePublicAddsLittleWorkToAPage(t *testing.T) {
 	w.expire()
 	w.settle(w.shards[0])
 	require.Less(t, promoted, 2*w.totalWork(w.now("alpha"), scan.Run{})["a search"])
+}
+
+func TestAPhraseOfCommonWordsTestsFewOfACallersOwnPaths(t *testing.T) {
+	const own = 3000
+	w := newWorld(t, 1)
+	w.setWord(1, access.Private(1))
+	w.push(1, numbered(own, "alpha"))
+	w.setWord(2, access.Private(othersList))
+	w.push(2, numbered(10, "beta"))
+	w.settle(w.shards[0])
+	work := w.totalWork(w.now(`"the connection information"`), member(1))
+	require.Less(t, work["a search"], own*cost.Test/2)
 }

@@ -3,10 +3,12 @@ package shard
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -178,40 +180,84 @@ func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
 	}
 }
 
-// mostForOwnFile bounds the work of a search for an absent word, for each private file that its caller reads.
-const mostForOwnFile = 20 * time.Nanosecond
-
-func TestTheFirstSearchOfManyPrivatePathsIsCheapAndCanBeStopped(t *testing.T) {
+// The sieve of a run's paths is all that requests build for later ones.
+func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
-	const own = 250_000
-	w, files := newWorld(t, 1), map[string]string{}
-	for i := range own {
-		files[fmt.Sprint("f", i)] = "alpha\n"
-	}
-	w.setWord(2, access.Private(1))
-	w.push(2, files)
-	w.setWord(3, access.Private(othersList))
-	w.push(3, numbered(10, "beta"))
-	w.settle(w.shards[0])
+	w := manyOwnFiles(t)
+	req := &wire.SearchRequest{View: w.now("path:absent")}
+	whole := cost.Total(w.search(req, member(1, 20)).Work)
+	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sieve built")
 
-	req := &wire.SearchRequest{View: w.now("path:absent"), Brief: true}
-	first := w.search(req, member(1))
-	require.False(t, first.OutOfBudget)
-	require.Less(t, cost.Total(first.Work), own*mostForOwnFile)
-	w.check(all(w.now("path:f123456")), member(1))
-
-	req.Brief = false
-	late := member(1)
-	late.Deadline = time.Now()
-	resp := w.search(req, late)
-	require.True(t, resp.OutOfBudget)
-	require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
-
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := scan.Search(ctx, w.shards, req, member(1))
-	require.ErrorIs(t, err, context.Canceled)
+	t.Run("a deadline stops it", func(t *testing.T) {
+		w := manyOwnFiles(t)
+		late := member(1, 21)
+		late.Deadline = time.Now()
+		resp := w.search(req, late)
+		require.True(t, resp.OutOfBudget)
+		require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
+		w.check(all(w.now("f123")), member(1, 21))
+	})
+	// A brief request stops as a late one does, but by its count of work.
+	t.Run("requests that all run out of time get it built", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("it takes so many paths to outlast two brief requests")
+		}
+		w, files := newWorld(t, 1), map[string]string{}
+		for i := range 250_000 {
+			files[fmt.Sprint("f", i)] = "alpha\n"
+		}
+		w.setWord(2, access.Private(1))
+		w.push(2, files)
+		w.setWord(3, access.Private(othersList))
+		w.push(3, numbered(10, "beta"))
+		w.settle(w.shards[0])
+		brief := &wire.SearchRequest{View: w.now("path:absent"), Brief: true}
+		stops := 0
+		for resp := w.search(brief, member(1)); resp.OutOfBudget; resp = w.search(brief, member(1)) {
+			require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
+			stops++
+			require.Less(t, stops, 100)
+		}
+		require.Greater(t, stops, 1)
+		w.check(all(w.now("path:f123456")), member(1))
+	})
+	t.Run("the next request goes on where one stopped", func(t *testing.T) {
+		w := manyOwnFiles(t)
+		var done time.Duration
+		stopping := member(1, 21)
+		stopping.Yield = func(worked time.Duration) error {
+			done = worked
+			if worked > whole/4 {
+				return io.EOF
+			}
+			return nil
+		}
+		_, err := scan.Search(t.Context(), w.shards, req, stopping)
+		require.ErrorIs(t, err, io.EOF)
+		require.Less(t, done+cost.Total(w.search(req, member(1, 21)).Work), whole+whole/10)
+	})
+	t.Run("a request that is cancelled stops", func(t *testing.T) {
+		w := manyOwnFiles(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := scan.Search(ctx, w.shards, req, member(1, 22))
+		require.ErrorIs(t, err, context.Canceled)
+	})
+	t.Run("requests share the work", func(t *testing.T) {
+		w := manyOwnFiles(t)
+		work := make([]time.Duration, 8)
+		var requests sync.WaitGroup
+		for i := range work {
+			requests.Go(func() { work[i] = cost.Total(w.search(req, member(1, 23)).Work) })
+		}
+		requests.Wait()
+		var sum time.Duration
+		for _, one := range work {
+			sum += one
+		}
+		require.Less(t, sum, 2*whole)
+	})
 }
 
 func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
@@ -230,10 +276,9 @@ func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
 	w.settle(w.shards[0])
 
 	req := &wire.SearchRequest{View: w.now("absent")}
-	w.search(req, member(1, 2, 3)) // It fills the cache.
-	most := time.Duration(unlessShort(5500, 2000)) * mostForOwnFile
+	first := cost.Total(w.search(req, member(1, 2, 3)).Work)
 	for _, caller := range []scan.Run{member(1, 2, 4), member(1, 5), member(2), member(1, 2, 3, 4, 5, 6)} {
-		require.Less(t, cost.Total(w.search(req, caller).Work), most)
+		require.Less(t, cost.Total(w.search(req, caller).Work), first/20)
 		for _, source := range []string{"abcd", "path:ab", "content:bcd -path:ca"} {
 			w.check(all(w.now(source)), caller)
 		}
@@ -250,8 +295,8 @@ func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
 	}
 	w.settle(w.shards[0])
 	req := &wire.SearchRequest{View: w.now("absent")}
-	w.search(req, member(1, 2, 3, 4)) // It fills the cache.
-	require.Less(t, cost.Total(w.search(req, member(1, 2, 3, 5)).Work), 4500*mostForOwnFile)
+	first := cost.Total(w.search(req, member(1, 2, 3, 4)).Work)
+	require.Less(t, cost.Total(w.search(req, member(1, 2, 3, 5)).Work), first/20)
 }
 
 // withdrawals are the ways in which a secret that member(1) could read becomes one that they can't.
@@ -568,4 +613,20 @@ func TestNoQueryMultipliesTheReadsOfAListThatOnlyAPrivateFileIsIn(t *testing.T) 
 	}
 	require.NotEmpty(t, w.find("content:zyz", scan.Run{}))
 	require.Equal(t, reads(20), reads(100))
+}
+
+func TestWorkTellsNothingOfThePathsOfALargePrivateRepository(t *testing.T) {
+	t.Parallel()
+	workBeside := func(s secret) map[string]time.Duration {
+		w, files := newWorld(t, 1), map[string]string{}
+		for i := range 3000 {
+			files[fmt.Sprintf("%s/f%d.go", s.word, i)] = fmt.Sprintln("other", i)
+		}
+		w.setWord(s.repo, access.Private(s.list))
+		w.push(s.repo, files)
+		w.pushReadable()
+		w.settle(w.shards[0])
+		return w.totalWork(w.now(guesses()["paths"]), member(1))
+	}
+	require.Equal(t, workBeside(unguessed), workBeside(guessed))
 }

@@ -17,6 +17,8 @@ type Literal struct {
 	Slots []uint32
 	// Rows are the bits of a signature that those slots set. Those of 6-grams say most, and come first.
 	Rows []uint32
+	// SpareTrigrams are some that Slots leaves out. They serve a sieve, which has no rows for 6-grams.
+	SpareTrigrams []uint32
 
 	fivegrams []uint32
 }
@@ -28,7 +30,8 @@ func ForLiteral(s string) Literal {
 	type gram struct{ slot, class uint32 }
 	var trigramSpace, sixSpace [maxLiteral]gram
 	trigrams, sixes := trigramSpace[:0], sixSpace[:0]
-	space := make([]uint32, maxSlots+len(text))
+	space := make([]uint32, minSlots+maxSlots+len(text))
+	spare, space := space[:0:minSlots], space[minSlots:]
 	slots, fivegrams := space[:0:maxSlots], space[maxSlots:maxSlots]
 
 	var history uint64
@@ -67,7 +70,12 @@ func ForLiteral(s string) Literal {
 			}
 		}
 	}
+	for _, g := range trigrams {
+		if len(spare) < minSlots && !slices.Contains(slots, g.slot) {
+			spare = append(spare, g.slot)
+		}
+	}
 	lit := newLiteral(slots...)
-	lit.fivegrams = fivegrams
+	lit.fivegrams, lit.SpareTrigrams = fivegrams, spare
 	return lit
 }

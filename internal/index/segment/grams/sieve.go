@@ -1,0 +1,26 @@
+package grams
+
+// SieveRows is the size of a line's signature in a segment.Sieve. A path of 60 bytes sets about a third of it.
+const SieveRows = 384
+
+// AppendSieveRows appends the rows that some slots set. Only trigrams and the names of definitions set any.
+// A name is a query's only slot, so it sets more.
+func AppendSieveRows(dst []uint16, slots []uint32) []uint16 {
+	const perTrigram, perName = 2, 6
+	for _, slot := range slots {
+		rows := 0
+		switch {
+		case slot < Trigrams:
+			rows = perTrigram
+		case slot > anyDefinition && slot < firstMark:
+			rows = perName
+		}
+		hash := uint64(slot + 1)
+		for range rows {
+			hash *= golden
+			hash ^= hash >> 29
+			dst = append(dst, uint16(hash>>32*SieveRows>>32))
+		}
+	}
+	return dst
+}

@@ -1,0 +1,153 @@
+package segment
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// Sieve is an index of short lines that lives in memory. Each line has a signature, and they are stored by row, so that
+// a query tests 64 lines at a time, and any of those can be left out for nothing. It may admit too many lines, never too few.
+//
+// A word of 64 lines is signed by the first request that needs one of them, for all others. It is safe for concurrent use.
+type Sieve struct {
+	lines uint32
+	// readLine replaces a doc's text and definitions.
+	readLine func(line uint32, into *Doc)
+	pages    []sievePage
+	// width is the words in a row of a page.
+	width uint32
+}
+
+// sievePageWords make a row of a page one line of the processor's cache.
+const sievePageWords = 8
+
+type sievePage struct {
+	signing sync.Mutex
+	// signed has a bit for each word that may be read.
+	signed atomic.Uint32
+	// rows has grams.SieveRows of them, each of the sieve's width.
+	rows []uint64
+}
+
+// NewSieve takes the number of lines, and a function that replaces a doc's text and definitions with one's.
+func NewSieve(lines uint32, readLine func(line uint32, into *Doc)) *Sieve {
+	return &Sieve{lines: lines, readLine: readLine, pages: make([]sievePage, lines/64/sievePageWords+1), width: min(lines/64+1, sievePageWords)}
+}
+
+// signingSpace is scratch space for sign.
+type signingSpace struct {
+	line         Doc
+	last, folded []byte
+	slots        []uint32
+	rows         []uint16
+}
+
+// sign fills a word of the rows, unless another request has.
+func (s *Sieve) sign(word uint32, sc *Scratch) {
+	const costOfLine = 500
+	page, column, space := &s.pages[word/sievePageWords], word%sievePageWords, &sc.signing
+	page.signing.Lock()
+	defer page.signing.Unlock()
+	if page.signed.Load()>>column&1 != 0 {
+		return
+	}
+	if page.rows == nil {
+		page.rows = make([]uint64, grams.SieveRows*s.width)
+	}
+	space.last = space.last[:0]
+	for line := word * 64; line < min(word*64+64, s.lines); line++ {
+		s.readLine(line, &space.line)
+		if text := space.line.Text; !bytes.Equal(text, space.last) {
+			space.last, space.folded = append(space.last[:0], text...), planner.Fold(space.folded[:0], text)
+			space.slots = grams.AppendTextSlots(appendDefinitionSlots(space.slots[:0], text, space.line.Definitions, 0), space.folded)
+			space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
+		}
+		for _, row := range space.rows {
+			page.rows[uint32(row)*s.width+column] |= 1 << (line % 64)
+		}
+		sc.work += costOfLine
+	}
+	page.signed.Or(1 << column)
+}
+
+// Sift passes on those of some lines that may satisfy a query, a few at a time. found may overwrite them.
+func (s *Sieve) Sift(q *Query, among *Subset, sc *Scratch, found func(lines []uint32)) {
+	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.mesh()}
+	lines := sc.takeBlocks()
+	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
+		lines = appendBits(lines[:0], line&^63, f.sift(line/64))
+		sc.work += costOfDecode * len(lines)
+		found(lines)
+	}
+	sc.giveBlocks(lines)
+}
+
+// sifting is the state of one Sift.
+type sifting struct {
+	sieve   *Sieve
+	scratch *Scratch
+	among   *Subset
+	mesh    mesh
+}
+
+// sift returns which of a word's lines pass. It yields now and then. Once the request is to stop, all of an unsigned word do.
+func (f *sifting) sift(word uint32) uint64 {
+	const spendEvery = 10_000
+	if f.scratch.work >= spendEvery {
+		f.scratch.spend()
+	}
+	page, column, lines := &f.sieve.pages[word/sievePageWords], word%sievePageWords, f.among.word(word)
+	if page.signed.Load()>>column&1 == 0 {
+		if f.scratch.stopped {
+			return lines
+		}
+		f.sieve.sign(word, f.scratch)
+	}
+	return f.keep(&f.mesh, page.rows[column:], lines)
+}
+
+func (f *sifting) keep(m *mesh, rows []uint64, lines uint64) uint64 {
+	const costOfRow = 3
+	switch m.op {
+	case planner.Literal:
+		for i := 0; i < len(m.rows) && lines != 0; i++ {
+			lines &= rows[uint32(m.rows[i])*f.sieve.width]
+			f.scratch.work += costOfRow
+		}
+		return lines
+	case planner.And:
+		for i := 0; i < len(m.kids) && lines != 0; i++ {
+			lines = f.keep(&m.kids[i], rows, lines)
+		}
+		return lines
+	case planner.Or:
+		var kept uint64
+		for i := range m.kids {
+			kept |= f.keep(&m.kids[i], rows, lines)
+		}
+		return kept
+	case planner.All:
+		return lines
+	}
+	return 0
+}
+
+// mesh is a clause with a sieve's rows for its literals.
+type mesh struct {
+	op   planner.Op
+	rows []uint16
+	kids []mesh
+}
+
+func (c *clause) mesh() mesh {
+	m := mesh{op: c.op, rows: grams.AppendSieveRows(nil, c.literal.Slots)}
+	m.rows = grams.AppendSieveRows(m.rows, c.literal.SpareTrigrams)
+	for _, kid := range c.kids {
+		m.kids = append(m.kids, kid.mesh())
+	}
+	return m
+}
