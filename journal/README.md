@@ -117,6 +117,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
+| [ordering-lists](ordering-lists.md) | How lists are ordered without sampling each, and what else made a full shard quicker or didn't |
 | [sights](sights.md) | How a search's time is kept from telling of private code. **Partly superseded by [dead-files](dead-files.md)** |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |

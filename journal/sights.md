@@ -76,7 +76,7 @@ So a caller whose sights used to stay in the cache now pays more. In a profile o
 The rest of the gap to 688d9fc's p50 wasn't traced.
 
 Each dead public path sends its chunk of 16 to the sieve until the run is merged. With 3% of a full shard's locations dead, that would be 40% of them, and the sieve would take 290 MB and a millisecond or two for each term.
-Those figures were calculated, and far too low: see [what dead files cost](dead-files.md), which also replaced the sieve.
+Those figures were calculated, and far too low: see [what dead files cost](dead-files.md), since when the sieve has only private paths.
 
 ## What remains
 
@@ -84,5 +84,5 @@ Those figures were calculated, and far too low: see [what dead files cost](dead-
 |---|---|
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
 | That a readable file has some unreadable copy, which moves it to another partition and adds a location to step over | 2 to 4 µs of counted work in 660 to 1,500, for a query that visits every file. No other guess of the tests showed it |
-| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block, by the code |
+| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 4 ns a block. With 3,000 hidden files that all have a word, 150 parts of it gave a member 100 to 200 µs more counted work. A stranger saw 4 µs at most |
 | How much is stored | |
