@@ -54,7 +54,7 @@ Thresholds that fall with size were no better. A sixth more uploads for about 4%
 
 ## The distance from the roofline
 
-A query's cache lines, probes and blocks were estimated to need 0.09 ms, if all misses overlapped. It takes about 12 times that. After the table, a query made 28 samples, 12,000 decodes, 9,000 probes and 900 small reads from the cache, of which each waits for the one before.
+A query's cache lines, probes and blocks were estimated to need 0.09 ms, if all misses overlapped. It takes about 13 times that. After the table, a query made 28 samples, 12,000 decodes, 9,000 probes and 900 small reads from the cache, of which each waits for the one before.
 The profile is flat: probing 21%, decoding and masking 18%, bounding ranks 13%, making sights 6%, hints 5%, and estimating the rest 5%. Halving it again needs fewer questions to the lists, and not quicker answers.
 
 Its reads from disk are text 1.9, 6-grams 1.7, words 0.8, trigrams 0.5, definitions 0.5, paths 0.3 and others 0.2.
