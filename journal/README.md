@@ -102,6 +102,9 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals. **Partly superseded by [healing-deletes-nothing](healing-deletes-nothing.md)** |
 | [healing-deletes-nothing](healing-deletes-nothing.md) | What a shard keeps while a repository is damaged, and who says when that ends |
+| [one-budget-for-pushes](one-budget-for-pushes.md) | How a gateway and the shards keep a flood of pushes from hurting searches |
+| [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why that isn't enough |
+| [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |

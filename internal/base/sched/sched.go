@@ -54,7 +54,8 @@ func (l Lane) isUpkeep() bool { return l >= Staging }
 var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 12, Merging: 6, Scrubbing: 1}
 
 // urgentWeights are those of lanes whose upkeep is fully urgent. Such a lane also gives away no more time than it works.
-var urgentWeights = [laneCount]time.Duration{Staging: 128, Bulk: 48, Merging: 96, Scrubbing: 1}
+// On a full core, long searches then have a third of two fifths, which is no less than they had.
+var urgentWeights = [laneCount]time.Duration{Staging: 64, Bulk: 24, Merging: 48, Scrubbing: 1}
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.

@@ -86,7 +86,7 @@ func TestHowCoresAreDivided(t *testing.T) {
 		"a large push slows a search little": {1, []worker{long(1), upkeep(Bulk), upkeep(Merging)}, []float64{0.78, 0.146, 0.073}},
 		"urgent merges get twice as much":    {1, []worker{request(search), urgent(5, Merging)}, []float64{1, 0.4}},
 		"a share rises by degrees":           {1, []worker{request(search), urgent(0.5, Bulk)}, []float64{1, 0.3}},
-		"long searches yield to urgent work": {1, []worker{long(1), urgent(1, Bulk), urgent(1, Merging)}, []float64{0.31, 0.23, 0.46}},
+		"long searches yield to urgent work": {1, []worker{long(1), urgent(1, Bulk), urgent(1, Merging)}, []float64{0.47, 0.176, 0.353}},
 		"a full front starves nothing":       {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},
 	} {
 		synctest.Test(t, func(t *testing.T) {

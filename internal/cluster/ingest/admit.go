@@ -54,7 +54,7 @@ func (p *push) admit(ctx context.Context) (*chunk, error) {
 		}
 		p.release() // It begins again, so that it holds nothing of the small ones' while it waits.
 	}
-	p.endTurn()
+	p.turn.end()
 	return p.admitLarge(ctx)
 }
 

@@ -68,8 +68,22 @@ func newBudget(awaitIdle func(), searchDelay func() time.Duration) *budget {
 	}
 }
 
-// awaitTurn waits in line. endTurn may be called again.
-func (b *budget) awaitTurn(ctx context.Context, who party) (endTurn func(), err error) {
+// turn lets a push begin. It ends by itself after longestTurn, unless the push has come to wait for a core by then.
+type turn struct {
+	overdue *time.Timer
+	release func()
+}
+
+func (t turn) keep() { t.overdue.Stop() }
+
+// end may be called again.
+func (t turn) end() {
+	t.overdue.Stop()
+	t.release()
+}
+
+// awaitTurn waits in line.
+func (b *budget) awaitTurn(ctx context.Context, who party) (turn, error) {
 	defer observe(inLine, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
@@ -78,16 +92,12 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (endTurn func(), err 
 	if first.take(ctx, 1) && b.starts.Wait(ctx) == nil && wait.Sleep(ctx, b.pauseForSearches()) {
 		select {
 		case b.turns <- struct{}{}:
-			end := sync.OnceFunc(func() { <-b.turns })
-			overdue := time.AfterFunc(longestTurn, end)
-			return func() {
-				overdue.Stop()
-				end()
-			}, nil
+			release := sync.OnceFunc(func() { <-b.turns })
+			return turn{time.AfterFunc(longestTurn, release), release}, nil
 		case <-ctx.Done():
 		}
 	}
-	return nil, b.places.refusal()
+	return turn{}, b.places.refusal()
 }
 
 // pauseForSearches spaces the turns while searches wait. Much of a push's work, as in net/http and the garbage collector, can't wait for idleness.

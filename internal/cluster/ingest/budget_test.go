@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -104,4 +105,20 @@ func TestPushesBeginFurtherApartWhileSearchesWait(t *testing.T) {
 			require.Equal(t, 10*apart, time.Since(began))
 		})
 	}
+}
+
+func TestAFloodAcrossManyOwnersKeepsToItsTurnsAndLeavesRoomForAPersonsPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const owners, work = 200, longestTurn / 10
+		c := slowGateway(t, work)
+		var pushes sync.WaitGroup
+		for i := range allPlaces {
+			pushes.Go(func() { c.push(api.PushHeader{Repo: fmt.Sprintf("o%d/r%d", i%owners, i), Commit: "c", Full: true}) })
+			time.Sleep(work / 20)
+		}
+		began := time.Now()
+		c.must(api.PushHeader{Repo: "person/r", Commit: "c", Full: true})
+		require.Less(t, time.Since(began), (owners+2*turnsPerCore)*work)
+		pushes.Wait()
+	})
 }

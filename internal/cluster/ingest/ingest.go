@@ -142,11 +142,11 @@ func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, he
 		return nil, err
 	}
 	defer leave()
-	endTurn, err := in.budget.awaitTurn(ctx, who)
+	turn, err := in.budget.awaitTurn(ctx, who)
 	if err != nil {
 		return nil, err
 	}
-	defer endTurn()
+	defer turn.end()
 	before, err := in.getRepo(ctx, header.Repo)
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, he
 	if err := p.proveStore(ctx); err != nil {
 		return nil, err
 	}
-	p.body, p.endTurn, p.memory = body, endTurn, in.budget.small.claim(who)
+	p.body, p.turn, p.memory = body, turn, in.budget.small.claim(who)
 	return p.run(ctx)
 }
 

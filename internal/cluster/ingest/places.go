@@ -13,6 +13,8 @@ import (
 
 const (
 	allPlaces = 2 * limits.Pushes
+	// forNewOwners of the free places don't count for an owner that has a push open. So a flood across many owners leaves room for a person's push too.
+	forNewOwners = 512
 	// longestRetryAfter keeps a client from being sent away for longer than a flood may last.
 	longestRetryAfter = time.Minute
 	// paceMemory is about how long the pace at which pushes end is averaged over, and slowestPace the most that is expected between two.
@@ -60,7 +62,7 @@ func (p *places) stay(who party) (leave func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	key := [2]string{who.token, who.owner}
-	if own := p.byOwner[key]; own > 0 && own+p.byToken[who.token] > allPlaces-p.taken {
+	if own := p.byOwner[key]; own > 0 && own+p.byToken[who.token] > allPlaces-p.taken-forNewOwners {
 		return nil, p.book()
 	}
 	p.byOwner[key]++

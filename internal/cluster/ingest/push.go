@@ -61,8 +61,7 @@ type push struct {
 
 	body  *arrival
 	lines *lineReader
-	// endTurn lets the next push in line begin.
-	endTurn func()
+	turn  turn
 	// memory is its part of the small pushes' pool, or of the large ones'. Of that, holdAll has taken working.
 	memory  *claim
 	working int
@@ -215,7 +214,6 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	if err := p.readFiles(ctx, first); err != nil {
 		return nil, err
 	}
-	p.endTurn()
 	p.body.close()
 	if err := p.references.finish(ctx); err != nil {
 		return nil, err
@@ -311,7 +309,9 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	go func() {
 		defer close(work.done)
 		defer c.release()
+		p.turn.keep()
 		p.in.budget.cores.use(p.out.large, func() { work.files, work.err = c.parse() })
+		p.turn.end()
 		if work.err == nil {
 			work.err = p.old.markUnchanged(ctx, work.files)
 		}
