@@ -35,7 +35,7 @@ and what git ignores. Only what the server lacks is uploaded.
 A repository under a folder is named by its path from there, and any other by the
 last two parts of its path. It starts private. A name that came from another
 source is refused, unless --repo gives it. A repository that others can read also
-needs --repo, unless PATH holds its indexed commit.`,
+needs --repo, unless PATH shares history with its indexed commit.`,
 		Example: `  spur push --repo acme/api --wait .
   spur push --public ~/src`,
 		Args: cobra.MinimumNArgs(1),

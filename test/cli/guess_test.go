@@ -23,7 +23,7 @@ import (
 )
 
 // TestNoReaderGainsFromAGuess plays seeded histories of clones, moves, `git init`, ignore files and grants. After a push
-// without --repo, a reader sees a change only in a repository whose last commit the pushed clone holds.
+// without --repo, a reader sees a change only in a repository whose last commit shares history with the pushed one.
 func TestNoReaderGainsFromAGuess(t *testing.T) {
 	t.Parallel()
 	seeds := 3
@@ -35,7 +35,7 @@ func TestNoReaderGainsFromAGuess(t *testing.T) {
 			t.Parallel()
 			h := newFolderHistory(t, uint64(seed))
 			steps := []func(pushtest.Dir){
-				h.write, h.write, h.commit, h.commit, h.commit, h.commit, h.initGit, h.loseGit, h.clone, h.move, h.toggleRule,
+				h.write, h.write, h.commit, h.commit, h.commit, h.commit, h.initGit, h.loseGit, h.clone, h.checkOutAnother, h.move, h.toggleRule,
 				h.grant, h.grant, h.revoke, h.pushNamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed,
 			}
 			for range 250 {
@@ -123,6 +123,18 @@ func (h *folderHistory) clone(dir pushtest.Dir) {
 	other.Commit(h.newFile())
 	require.NoError(h.t, os.RemoveAll(dir.Path))
 	other.Git("clone", depth, "file://"+other.Path, dir.Path)
+}
+
+// checkOutAnother keeps a clone's .git, and pushes another project from it.
+func (h *folderHistory) checkOutAnother(dir pushtest.Dir) {
+	if _, isRepo := git.Find(dir.Path); !isRepo {
+		return
+	}
+	h.note("check out another project", dir)
+	other := pushtest.Init(h.t, h.t.TempDir())
+	other.Commit(h.newFile())
+	dir.CheckOut(other)
+	h.pushUnnamed(dir)
 }
 
 // move puts the folder in another's place, which may be inside it or around it.
@@ -233,15 +245,12 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	}
 }
 
-// hasCloneWith reports whether one of the folders is a git repository that holds both commits.
+// hasCloneWith reports whether one of the folders is a git repository in which the commits have an ancestor in common.
 func (h *folderHistory) hasCloneWith(old, pushed string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool {
 		repo, isRepo := git.Find(h.root.Join(folder))
-		has := func(commit string) bool {
-			_, err := repo.Run(h.t.Context(), "cat-file", "-e", commit+"^{commit}")
-			return err == nil
-		}
-		return isRepo && has(old) && has(pushed)
+		_, err := repo.Run(h.t.Context(), "merge-base", old, pushed)
+		return isRepo && err == nil
 	})
 }
 

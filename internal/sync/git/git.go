@@ -103,21 +103,49 @@ func (c *Command) text() (string, error) {
 	return strings.TrimSuffix(string(out), "\n"), c.explain(err)
 }
 
-// Holds reports whether a commit is, or has been, the repository's own. Any string may be asked about.
+// Holds reports whether the repository has a commit, which may be another project's: see Continues. Any string may be asked about.
 func (r Repo) Holds(ctx context.Context, commit string) bool {
 	if !IsID(commit) {
 		return false
 	}
-	alternates, err := r.Run(ctx, "rev-parse", "--git-path", "objects/info/alternates", "--verify", commit+"^{commit}")
+	_, err := r.Run(ctx, "cat-file", "-e", commit+"^{commit}")
+	return err == nil
+}
+
+// Continues reports whether head is of the same project as an earlier commit. Holding that commit doesn't show it:
+// a workspace keeps those of every project that it has fetched, and a clone made with --reference finds all in its cache.
+// So the two must share history. Only an empty head, which has no files to show, needs no more than the commit.
+func (r Repo) Continues(ctx context.Context, head, earlier string) bool {
+	if head == "" {
+		return r.Holds(ctx, earlier)
+	}
+	return r.SharesHistory(ctx, head, earlier) || (r.Holds(ctx, earlier) && r.SharesHistory(ctx, r.rootBeforeAmends(ctx, head), earlier))
+}
+
+// rootBeforeAmends returns the first commit of head's history as it was before any `git commit --amend` here, or "" if
+// that can't be read. An amended first commit has no ancestor in common with its original, so only the reflog links them.
+func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
+	root, err := r.Oldest(ctx, head)
 	if err != nil {
-		return false
+		return ""
 	}
-	if !exists(strings.TrimSuffix(alternates, "\n"+commit)) {
-		return true
+	// Unlike the file, `git reflog` doesn't say which commit an entry replaced.
+	path, err := r.Run(ctx, "rev-parse", "--git-path", "logs/HEAD")
+	if err != nil {
+		return ""
 	}
-	// A clone that was made with --reference finds the commits of every project in that cache.
-	head, err := r.Head(ctx)
-	return err == nil && r.SharesHistory(ctx, commit, head)
+	reflog, err := os.ReadFile(path)
+	if err != nil {
+		return ""
+	}
+	for _, entry := range slices.Backward(strings.Split(string(reflog), "\n")) {
+		header, action, _ := strings.Cut(entry, "\t")
+		before, after, _ := strings.Cut(header, " ")
+		if strings.HasPrefix(after, root) && strings.HasPrefix(action, "commit (amend):") {
+			root = before
+		}
+	}
+	return root
 }
 
 // IsShallow reports a repository that lacks the start of its history.

@@ -51,6 +51,51 @@ func TestACommitInASharedCacheProvesNothing(t *testing.T) {
 	}
 }
 
+func TestAWorkspaceThatChecksOutAnotherProjectGetsNoReaders(t *testing.T) {
+	other := pushtest.Init(t, t.TempDir())
+	other.Commit(files{"secret": "1"})
+	for name, open := range audiences {
+		s, repo := pushed(t)
+		open(s)
+		repo.CheckOut(other)
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
+		repo.Git("commit", "--amend", "--message=Amended")
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"), name)
+	}
+}
+
+func TestAPrivateWorkspaceIsFollowedToAnotherProject(t *testing.T) {
+	s, repo, other := pushtest.NewServer(t), pushtest.Init(t, t.TempDir()), pushtest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "1"})
+	other.Commit(files{"b": "2"})
+	push(t, s, "ci/job", repo.Path)
+	repo.CheckOut(other)
+	require.Equal(t, []string{"ci/job"}, pushUnnamed(t, s, repo.Path))
+	require.Equal(t, files{"b": "2"}, s.Files("ci/job"))
+}
+
+func TestASharedCloneIsFollowedThroughRewrites(t *testing.T) {
+	s, repo := pushed(t)
+	s.Share("o/r")
+	follows := func(args ...string) {
+		repo.Git(args...)
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), args)
+		require.Equal(t, repo.Git("rev-parse", "HEAD"), s.Repo("o/r").AcknowledgedCommit, args)
+	}
+	repo.Git("commit", "--amend", "--message=The first commit, amended")
+	follows("commit", "--amend", "--message=And again")
+	repo.Git("branch", "topic")
+	repo.Commit(files{"b": "2"})
+	follows("switch", "main")
+	follows("commit", "--amend", "--message=A later commit, amended")
+	follows("switch", "topic")
+	repo.Commit(files{"c": "3"})
+	follows("switch", "topic")
+	follows("rebase", "main")
+	follows("reset", "--hard", "HEAD~2")
+}
+
 func TestASharedPlainFolderChangesOnlyByItsName(t *testing.T) {
 	for name, open := range audiences {
 		s, dir := pushedFolder(t)

@@ -95,8 +95,8 @@ type Options struct {
 	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
 	// Such a caller has also located the source, and calls Push through Patiently.
 	Base *string
-	// Vouched says that the caller knows the repository to be this source's, as a mirror does by its URL.
-	Vouched bool
+	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its URL.
+	Vouches func(commit string) bool
 	// Wait returns only once the commit is searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.

@@ -16,7 +16,7 @@ func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(r
 //
 // A path says little: CI reuses its folders, clones are moved, and a folder may have lost its .git or its .gitignore.
 // No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if the user
-// has named that, or if the source holds the commit that it replaces. A plain folder that has changed never does.
+// has named that, or if its commit shares history with the one that it replaces. A plain folder that has changed never does.
 //
 // A guess may replace what only the admin can read, so that a private folder or a rewritten clone needs no flag.
 // The push says that it is one, and the catalog refuses it if the repository is public or has readers as it lands.
@@ -24,7 +24,7 @@ func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(r
 // since the push lands only on the commit that it was proved against.
 func (p *pusher) isGuess(ctx context.Context, repo *api.Repo, commit string) bool {
 	switch {
-	case p.source.TakeOver, p.source.isHooks, p.options.Vouched:
+	case p.source.TakeOver, p.source.isHooks, p.options.Vouches != nil && p.options.Vouches(commit):
 		return false
 	case commit == repo.AcknowledgedCommit:
 		return false
@@ -32,12 +32,13 @@ func (p *pusher) isGuess(ctx context.Context, repo *api.Repo, commit string) boo
 		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
 		return !p.options.publishes() && !p.options.CreatePublic
 	}
-	return !p.source.IsGit() || !HoldsAt(p.source.Path)(ctx, p.client, repo)
+	clone, isGit := p.source.tree.(gitTree)
+	return !isGit || !clone.repo.Continues(ctx, commit, LastCommit(repo))
 }
 
 // errGuess is the refusal of a guess, in the words of the command line.
 func (p *pusher) errGuess() error {
-	reason := "doesn't hold its indexed commit"
+	reason := "has a HEAD that shares no history with its indexed commit"
 	if !p.source.IsGit() {
 		reason = "is a plain folder, which has no history to prove that it is the same"
 	}

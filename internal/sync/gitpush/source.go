@@ -57,14 +57,19 @@ func Open(path string) (*Source, error) {
 	return source, nil
 }
 
-// HoldsAt is the Witness of the repository or folder at path. A plain folder has no history, so any passes for
-// any other. That finds it a name, and proves nothing: see isGuess.
+// HoldsAt is the Witness of the repository or folder at path. A plain folder has no history, so any passes for any other,
+// and a clone needs only the commit of a repository that has no readers. That finds it a name, and proves nothing: see isGuess.
 func HoldsAt(path string) Witness {
 	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
-		if repo, isGit := git.Find(path); isGit {
+		repo, isGit := git.Find(path)
+		if !isGit {
+			return isOfFolder(pushed)
+		}
+		if !IsShared(pushed) {
 			return repo.Holds(ctx, LastCommit(pushed))
 		}
-		return isOfFolder(pushed)
+		head, err := repo.Head(ctx)
+		return err == nil && repo.Continues(ctx, head, LastCommit(pushed))
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *step) stillHas(ctx context.Context, commit string) (bool, error) {
 	case strings.Trim(commit, "0") == "", s.fetched != nil && s.fetched.head == commit:
 		return true, nil
 	case s.target.path != "":
-		return s.local().Holds(ctx, commit), nil
+		return s.local().Continues(ctx, s.fetched.head, commit), nil
 	}
 	return s.target.clone().remoteHas(ctx, commit)
 }

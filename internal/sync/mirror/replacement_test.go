@@ -63,6 +63,37 @@ func TestAFolderThatOnlyBorrowsTheIndexedCommitGetsNoReaders(t *testing.T) {
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }
 
+func TestAFolderThatChecksOutAnotherProjectGetsNoReaders(t *testing.T) {
+	w, other := newWorld(t), pushtest.Init(t, t.TempDir())
+	other.Commit(files{"a": "secret"})
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{w.host.Path}
+	w.pass()
+	w.spur.Share("o/r")
+	repo.CheckOut(other)
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestOnlyWhatPublicWouldPublishReplacesAPublicFolder(t *testing.T) {
+	w := newWorld(t)
+	open, closed := w.repo("o/open", files{"a": "1"}), w.repo("o/closed", files{"a": "secret"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	w.pass()
+	w.setPublic("o/closed", false)
+
+	require.NoError(t, os.RemoveAll(open.Path))
+	w.repo("o/open", files{"a": "new to Spur"})
+	w.syncsTo("o/open", files{"a": "new to Spur"})
+	require.True(t, w.isPublic("o/open"))
+
+	require.NoError(t, os.RemoveAll(open.Path))
+	w.host.Git("clone", closed.Path, open.Path)
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "new to Spur"}, w.spur.Files("o/open"))
+	require.Contains(t, w.log(), "--repo")
+}
+
 func TestAnotherRepositoryAtAnOldPathGetsNoReaders(t *testing.T) {
 	for name, c := range map[string]struct {
 		before func(*world)

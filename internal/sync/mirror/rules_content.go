@@ -192,17 +192,27 @@ func (f *facts) isSame() (bool, action) {
 	case known.News.Doubt == created || known.News.MovedTo != "":
 		return f.prove(proof{claim: holds, commit: cmp.Or(last, f.repo.AcknowledgedCommit)})
 	}
+	isOpen := len(f.repo.Readers) == 0 && f.isOpenToAll()
 	switch {
-	case len(f.repo.Readers) == 0 && (!f.repo.Public || f.isOpenToAll()):
+	case !gitpush.IsShared(f.repo), isOpen && f.target.remote.host != "":
 		return true, nil
+	case last == "" && isOpen:
+		return f.prove(proof{claim: isUnseen})
 	case last == "":
 		return known.Name != "" || !gitpush.HasLostItsCommit(f.repo), nil
 	case f.fetched.head == "" || f.fetched.head == last:
 		return true, nil
-	case last == known.Commit:
-		return f.prove(proof{claim: continues, commit: last, ancestor: known.Ancestor})
 	}
-	return f.prove(proof{claim: continues, commit: last})
+	continuity := proof{claim: continues, commit: last}
+	if last == known.Commit {
+		continuity.ancestor = known.Ancestor
+	}
+	isSame, question := f.prove(continuity)
+	if isSame || question != nil || !isOpen {
+		return isSame, question
+	}
+	// Only --public calls a folder open, so other code may take the place only if --public would publish it as a new repository.
+	return f.prove(proof{claim: isUnseen})
 }
 
 // pushCommit holds a commit back from the public until a stranger has been seen to reach it, unless the admin has opened what is closed.

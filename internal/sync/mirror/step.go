@@ -348,7 +348,9 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	local.Origin.Notes = a.notes
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait,
-		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now.
-		Vouched: s.target.path == "" || gitpush.IsShared(s.repo),
+		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
+		Vouches: func(commit string) bool {
+			return s.target.path == "" || (gitpush.IsShared(s.repo) && commit == s.fetched.head)
+		},
 	})
 }

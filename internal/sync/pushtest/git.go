@@ -72,6 +72,13 @@ func (d Dir) Commit(files Files) string {
 	return d.Git("rev-parse", "HEAD")
 }
 
+// CheckOut fetches another repository's HEAD and checks it out, as CI does in a workspace that it keeps.
+func (d Dir) CheckOut(other Dir) {
+	d.t.Helper()
+	d.Git("fetch", other.Path)
+	d.Git("checkout", "--force", "--detach", "FETCH_HEAD")
+}
+
 // Prune removes the commits that a force-push has left behind.
 func (d Dir) Prune() {
 	d.t.Helper()
