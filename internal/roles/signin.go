@@ -32,7 +32,7 @@ func (f *identityFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
 	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
 	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
-	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that holds its user's id, which must never be given to anyone else")
+	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that holds its user's id: sub, oid or user_id")
 	// It lets users sign in with a click, and with no token. It is off because Spur must first be registered with the provider. Turn it
 	// on for a company. See journal/signing-in.md.
 	flags.StringVar(&f.provider.Kind, "sign-in", "", "the `kind` of provider at which users sign in: gitea, github, gitlab or oidc")

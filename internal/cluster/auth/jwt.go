@@ -24,6 +24,10 @@ const clockSkew = 30 * time.Second
 // signatures leaves out the symmetric methods: a published key must not be able to sign.
 var signatures = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
 
+// userClaims hold an id that is one user's for ever: sub by OpenID Connect, oid at Entra ID, and user_id at GitLab and Firebase.
+// A claim's name doesn't tell: uid may be a login name, and tid is a whole tenant's.
+var userClaims = []string{"sub", "oid", "user_id"}
+
 // JWTConfig says which JWTs to accept.
 type JWTConfig struct {
 	KeysURL, Issuer, Audience string
@@ -38,16 +42,11 @@ func (cfg JWTConfig) Check() error {
 		return errors.New("a JWKS URL needs an issuer and an audience, or a JWT made for any other service would pass")
 	case !private(cfg.KeysURL):
 		return fmt.Errorf("the JWKS URL %q must be https, or http on loopback", cfg.KeysURL)
-	case !holdsID(cfg.UserClaim):
+	case !slices.Contains(userClaims, cfg.UserClaim):
 		return fmt.Errorf("the claim %q can't identify a user: whoever takes over a name or an address would read its former owner's code. "+
-			"Use sub, or an id that is never reused, such as oid or user_id, and name readers by that", cfg.UserClaim)
+			"Use sub, oid or user_id, and name readers by that", cfg.UserClaim)
 	}
 	return nil
-}
-
-// holdsID reports whether a claim is called like an id. Providers have no end of claims for names, so no list of those would do.
-func holdsID(claim string) bool {
-	return claim == "sub" || strings.HasSuffix(strings.ToLower(claim), "id")
 }
 
 // JWTVerifier checks tokens that the code host signs.

@@ -68,11 +68,11 @@ func (p *provider) sign(header, claims fields) string {
 
 func TestAClaimThatCanPassToAnotherUserIsRefused(t *testing.T) {
 	p := newProvider(t)
-	for _, claim := range []string{"preferred_username", "email", "name", "nickname", "upn", "user_login", "cognito:username", ""} {
+	for _, claim := range []string{"preferred_username", "email", "name", "nickname", "upn", "user_login", "cognito:username", "", "uid", "tid", "sid", "client_id", "OID"} {
 		_, err := p.verifier(claim)
 		require.ErrorContains(t, err, "Use sub", claim)
 	}
-	for _, claim := range []string{"sub", "oid", "user_id", "https://example.com/accountID"} {
+	for _, claim := range []string{"sub", "oid", "user_id"} {
 		_, err := p.verifier(claim)
 		require.NoError(t, err)
 	}
