@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)
+- [An unreadable source of `spur up` looked fresh](an-unreadable-source-looked-fresh.md)
 - [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)
 - [A mirror that couldn't reach its source said "up to date"](../stale-mirrors.md)
 - [One source's trouble stopped the others](one-source-stops-the-others.md)

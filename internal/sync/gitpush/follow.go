@@ -1,13 +1,13 @@
 package gitpush
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -79,6 +79,8 @@ type follower struct {
 	nested  nestedRepos
 	// reported are the names that the server has as stopped, in order.
 	reported []string
+	// hasNewReason says that one of those has stopped for another reason than the server has.
+	hasNewReason bool
 }
 
 type followed struct {
@@ -88,8 +90,9 @@ type followed struct {
 	damaged bool
 	// isNeedless says that its last push ended with ErrNoRest.
 	isNeedless bool
-	// stoppedAt is when its pushes began to be refused as guesses, or zero if they aren't.
-	stoppedAt time.Time
+	// stoppedAt is when its repository ceased to be kept fresh, or zero if it is. whyStopped is for the admin.
+	stoppedAt  time.Time
+	whyStopped string
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
@@ -177,9 +180,11 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	state.failure, state.retry = err.Error(), time.Now().Add(retryEvery)
 	switch {
 	case isRefusedGuess:
-		state.stoppedAt = cmp.Or(state.stoppedAt, time.Now())
+		f.markStopped(state, whyRefused)
 		state.retry = time.Time{} // Asking again uploads nothing.
-	case api.HasCode(err, api.CodeOtherSource):
+	case f.hasOwnRepo(ctx, source):
+		f.markStopped(state, whyFailed)
+	default:
 		state.stoppedAt = time.Time{} // Another source may be keeping it fresh.
 	}
 	return false
@@ -209,6 +214,9 @@ func (f *follower) compare(ctx context.Context) {
 		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
 		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
 			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
+			if repo.Origin.Place != state.source.Origin.Place {
+				state.stoppedAt = time.Time{} // Another source has taken it over.
+			}
 		}
 	}
 }
@@ -216,7 +224,7 @@ func (f *follower) compare(ctx context.Context) {
 // changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
 	found, _ := discover(ctx, readable(f.Paths), f.nested) // A path that can't be read now may be back for the next pass.
-	f.warnOfLeftOut(found.places())
+	f.noteMissed(found.places())
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
@@ -230,18 +238,44 @@ func (f *follower) changed(ctx context.Context) []*Source {
 	return changed
 }
 
-// warnOfLeftOut speaks once of each source that a look no longer finds, though its folder is still there.
-func (f *follower) warnOfLeftOut(reached map[string]bool) {
+// noteMissed speaks once of each source that a look no longer finds, unless it was deleted from its folder.
+func (f *follower) noteMissed(reached map[string]bool) {
 	for path, state := range f.known {
-		isLeftOut := !reached[state.source.Origin.Place] && state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
+		if reached[state.source.Origin.Place] {
+			state.isLeftOut = false
+			continue
+		}
+		if err := f.whyUnreadable(path); err != nil && state.pushed != "" {
+			if err.Error() != state.failure {
+				f.Log.Warn("can't read this, so answers say that its repository is stale", "path", path, "repo", state.source.Name, "error", err)
+				state.failure = err.Error() // So it is pushed as soon as it is back.
+				f.markStopped(state, whyFailed)
+			}
+			continue
+		}
+		isLeftOut := state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
 		if isLeftOut && !state.isLeftOut {
 			f.Log.Warn("this is now left out, so its repository isn't updated; to follow it, give its path", "path", path, "repo", state.source.Name)
 		}
 		state.isLeftOut = isLeftOut
-		if !reached[state.source.Origin.Place] {
-			state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
+		state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
+	}
+}
+
+// whyUnreadable returns nil if a source's folder can be listed, or has gone from a path that can. A path that
+// the user gave is expected to stay, so if that is absent, its disk may not be mounted.
+func (f *follower) whyUnreadable(dir string) error {
+	_, err := os.ReadDir(dir)
+	if !isAbsent(err) {
+		return err
+	}
+	for _, given := range f.Paths {
+		root, _ := filepath.Abs(given) // Discover has done the same.
+		if (dir == root || isUnder(dir, root)) && !isStillThere(root) {
+			return err
 		}
 	}
+	return nil
 }
 
 func (s *followed) due(ctx context.Context) bool {

@@ -249,3 +249,35 @@ func TestAFollowerClearsAnEarlierOnesReport(t *testing.T) {
 	startFollower(t, s, site.Path)
 	require.Empty(t, s.Repo("me/site").Sync)
 }
+
+func TestASourceIsStaleWhileItCannotBeRead(t *testing.T) {
+	for _, lost := range []string{"src", "src/tool/.git", "src/tool/.git/objects"} {
+		s, home := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), nil)
+		pushtest.Init(t, home.Join("src/tool")).Commit(pushtest.Files{"a": "1"})
+		look := startFollower(t, s, home.Join("src/tool"))
+		require.NoError(t, os.Rename(home.Join(lost), home.Join("aside")))
+		for range 2 {
+			look()
+			require.Contains(t, s.Repo("src/tool").SyncError, "can't be read", lost)
+			require.Equal(t, pushtest.Files{"a": "1"}, s.Files("src/tool"), lost)
+		}
+		require.NoError(t, os.Rename(home.Join("aside"), home.Join(lost)))
+		look()
+		require.Empty(t, s.Repo("src/tool").Sync, lost)
+	}
+}
+
+func TestASourceThatWasDeletedOrHasMovedIsNotStale(t *testing.T) {
+	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
+	pushtest.Init(t, me.Join("src/tool")).Commit(pushtest.Files{"b": "2"})
+	look := startFollower(t, s, me.Join("site"), me.Join("src"))
+	require.NoError(t, os.RemoveAll(me.Join("src/tool")))
+	require.NoError(t, os.Rename(me.Join("site"), me.Join("moved")))
+	look()
+	require.Empty(t, s.Repo("src/tool").Sync)
+	require.NotEmpty(t, s.Repo("me/site").Sync)
+
+	pushAs(t, s, "me/site", me.Join("moved"))
+	look()
+	require.Empty(t, s.Repo("me/site").Sync)
+}

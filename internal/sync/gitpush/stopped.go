@@ -1,18 +1,36 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 )
 
-// followerSync is the name under which Follow reports the repositories that it may no longer push to.
+// followerSync is the name under which Follow reports the repositories that it can't keep fresh.
 const followerSync = "up"
 
-// reportStopped has answers call a repository stale for as long as its pushes are refused as guesses.
+const (
+	whyRefused = "its folder has changed, and others can read it, so it needs 'spur push --repo'"
+	whyFailed  = "its folder can't be read or pushed; the log of spur up says why"
+)
+
+func (f *follower) markStopped(state *followed, why string) {
+	f.hasNewReason = f.hasNewReason || why != state.whyStopped
+	state.stoppedAt, state.whyStopped = cmp.Or(state.stoppedAt, time.Now()), why
+}
+
+// hasOwnRepo reports whether the server is known to have a repository that came from the source.
+func (f *follower) hasOwnRepo(ctx context.Context, source *Source) bool {
+	repo, err := f.Client.Repo(ctx, source.Name)
+	return err == nil && repo.Origin.Place == source.Origin.Place
+}
+
+// reportStopped has answers call a repository stale for as long as its source can't be read, or its pushes fail.
 // It writes only when those change. If that fails, the next look tries again.
 func (f *follower) reportStopped(ctx context.Context) {
 	const atOnce = 0.001
@@ -24,18 +42,17 @@ func (f *follower) reportStopped(ctx context.Context) {
 		}
 		report.Add = append(report.Add, state.source.Name)
 		report.Failing = append(report.Failing, api.SyncFailure{
-			Repo: state.source.Name, LastChecked: state.stoppedAt,
-			Error: "its folder has changed, and others can read it, so it needs 'spur push --repo'",
+			Repo: state.source.Name, LastChecked: state.stoppedAt, Error: state.whyStopped,
 		})
 	}
 	slices.Sort(report.Add)
 	report.Add = slices.Compact(report.Add)
-	if slices.Equal(report.Add, f.reported) {
+	if slices.Equal(report.Add, f.reported) && !f.hasNewReason {
 		return
 	}
 	report.Remove = slices.DeleteFunc(slices.Clone(f.reported), func(name string) bool { return slices.Contains(report.Add, name) })
 	if err := f.Client.ReportSync(ctx, followerSync, report); err == nil {
-		f.reported = report.Add
+		f.reported, f.hasNewReason = report.Add, false
 	}
 }
 
