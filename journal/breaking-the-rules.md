@@ -43,7 +43,7 @@ JWTs were only read, and the order of results and the leak through timing were j
 - `spur sync --public` of a folder publishes whatever replaces a public repository there, even a shallow clone. The same fix limits that to what it would publish as new.
 - `spur push --public` of a private plain folder publishes what is there now.
 - `spur up` calls a repository stale only when its push is refused as a guess. One that can't be read is only logged. [Since fixed](bugs/an-unreadable-source-looked-fresh.md).
-- `spur recover` compares names alone, so it doesn't list a file that is cut short.
+- `spur recover` compares names alone, so it doesn't list a file that is cut short. Since fixed: it uses `adopt-store`'s check of lengths, and counts such a file as absent. The test of the cut copy now runs both.
 
 ## Tests that were removed or changed
 

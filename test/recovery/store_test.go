@@ -181,12 +181,14 @@ func TestACopyWithAFileThatIsCutShortIsRefusedAndTheOriginalStillServes(t *testi
 	for _, kind := range []string{"part*", "tree", "bundle"} {
 		harness.ReplaceDir(t, store, original)
 		succeed(t, "adopt-store", "--data", c.Dir)
+		require.NotContains(t, fail(t, "recover", "--data", c.Dir), "It lacks")
 		for _, path := range glob(t, store, "??", "*."+kind+".*") {
 			info, err := os.Stat(path)
 			require.NoError(t, err)
 			require.NoError(t, os.Truncate(path, info.Size()-1))
 		}
 		require.Contains(t, fail(t, "adopt-store", "--data", c.Dir), "lacks the end of", kind)
+		require.Regexp(t, "It lacks (the end of|checkpoint)", fail(t, "recover", "--data", c.Dir), kind)
 	}
 	c.Launch() // It may answer searches until it has listed the copy.
 	harness.Eventually(t, "the catalog to refuse the copy", func(context.Context) error {

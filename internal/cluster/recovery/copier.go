@@ -51,6 +51,8 @@ type copier struct {
 
 	// listed is what the target had at its last listing.
 	listed objstore.Inventory
+	// cutShort holds those of them that count as absent all the same. Only lackIn looks for any.
+	cutShort map[string]bool
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
@@ -86,7 +88,7 @@ func (c *copier) result() *BackupResult {
 	return &result
 }
 
-func (c *copier) targetHas(name string) bool { return c.listed.Has(name) }
+func (c *copier) targetHas(name string) bool { return c.listed.Has(name) && !c.cutShort[name] }
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
 func (c *copier) trusts(name string) bool { return !c.verifying && !c.spoilt.has(name) }
@@ -136,10 +138,24 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 
 // lackIn lists a store, and returns what a cluster that started from h would miss there.
 // That is what a restore into it would have to fetch, so it makes a pass from a source that has nothing.
-func (h *history) lackIn(ctx context.Context, store objstore.Store) (lack state.Lack, _ error) {
+func (h *history) lackIn(ctx context.Context, store objstore.Store) (lack state.Lack, err error) {
 	c := newCopier(BackupConfig{From: emptySource{}, To: store, Restore: true}, h.Meta().Cluster.Id)
-	_, err := c.listAndCopy(ctx, h)
+	c.lacking, c.cutShort = map[string]error{}, map[string]bool{}
+	c.listed, err = objstore.TakeInventory(ctx, store)
+	if err != nil {
+		return lack, err
+	}
+	err = h.Read(func(v *state.View) error {
+		maps.Insert(c.cutShort, v.ObjectsLackingIn(c.listed))
+		if _, err := c.pass(ctx, v); err != nil {
+			return err
+		}
+		return c.forgive(ctx, v)
+	})
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
+		if c.cutShort[what] {
+			what = "the end of " + what
+		}
 		lack.Add(what)
 	}
 	return lack, err

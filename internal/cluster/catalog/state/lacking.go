@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"iter"
 	"os"
 	"strings"
 
@@ -50,24 +51,32 @@ func (v *View) LackOf(store objstore.Inventory, own archive.Listing) (lack Lack)
 	if reached := own.Reach(v.Checkpoints(nil)); reached < due {
 		lack.Add(fmt.Sprint("the log's entries after epoch ", reached))
 	}
-	named := v.partsAndPendingTrees()
-	const page = 1000
-	for held := v.HeldObjects("", page); len(held) > 0; held = v.HeldObjects(held[len(held)-1], page) {
-		for _, object := range held {
-			length, isNamed := named[object]
-			path := store.Path(object)
-			isCut := path != "" && store.Has(object) && v.isCutShort(object, path, length)
-			switch {
-			case store.Has(object) && !isCut:
-			case !isNamed && !v.isInUse(object):
-			case isCut:
-				lack.Add("the end of " + object)
-			default:
-				lack.Add(object)
+	for object, isCut := range v.ObjectsLackingIn(store) {
+		if isCut {
+			object = "the end of " + object
+		}
+		lack.Add(object)
+	}
+	return lack
+}
+
+// ObjectsLackingIn yields each object that is in use and that a store doesn't have whole, and whether it is there but cut short.
+func (v *View) ObjectsLackingIn(store objstore.Inventory) iter.Seq2[string, bool] {
+	return func(yield func(object string, isCut bool) bool) {
+		named := v.partsAndPendingTrees()
+		const page = 1000
+		for held := v.HeldObjects("", page); len(held) > 0; held = v.HeldObjects(held[len(held)-1], page) {
+			for _, object := range held {
+				length, isNamed := named[object]
+				path := store.Path(object)
+				isCut := path != "" && store.Has(object) && v.isCutShort(object, path, length)
+				isLacking := (isCut || !store.Has(object)) && (isNamed || v.isInUse(object))
+				if isLacking && !yield(object, isCut) {
+					return
+				}
 			}
 		}
 	}
-	return lack
 }
 
 // partsAndPendingTrees returns the objects of the kept checkpoints and files, and of the trees that are yet to be published, with their lengths.
