@@ -24,6 +24,8 @@ type Entry struct {
 	TokenID string `json:"token_id,omitempty"`
 	Address string `json:"address"`
 	MCP     bool   `json:"mcp,omitempty"`
+	// Skipped counts the strangers' requests that have had no line since the last that did.
+	Skipped int64 `json:"skipped,omitempty"`
 
 	Detail
 }

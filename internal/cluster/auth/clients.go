@@ -42,6 +42,11 @@ func (rules ClientRules) Check() error {
 	return nil
 }
 
+// forbid reports whether a program that registers may not have a redirect.
+func (rules ClientRules) forbid(redirect string) bool {
+	return !slices.Contains(rules.Redirects, redirect) && (onLoopback(redirect) == "" || len(redirect) > maxRedirectBytes)
+}
+
 // Client is a program that wants to read as a user. Nothing vouches for its Name.
 type Client struct {
 	Name      string   `json:"client_name"`
@@ -70,9 +75,7 @@ func (g *Grants) Register(client Client) (id string, accepted Client, err error)
 		return "", client, &OAuthError{"invalid_client_metadata", fmt.Sprintf("a client has a name of up to %d bytes, and up to %d redirects", limits.NameBytes, maxRedirects)}
 	}
 	// Editors list their web site beside loopback, and work with the second alone.
-	client.Redirects = slices.DeleteFunc(client.Redirects, func(redirect string) bool {
-		return !slices.Contains(g.rules.Redirects, redirect) && (onLoopback(redirect) == "" || len(redirect) > maxRedirectBytes)
-	})
+	client.Redirects = slices.DeleteFunc(client.Redirects, g.rules.forbid)
 	if len(client.Redirects) == 0 {
 		return "", client, &OAuthError{"invalid_redirect_uri", "a redirect must be http on loopback, or one that Spur's admin has given in --oauth-redirect"}
 	}
@@ -82,6 +85,8 @@ func (g *Grants) Register(client Client) (id string, accepted Client, err error)
 // client fetches only what the admin has listed, so no request can aim a gateway at an address.
 func (g *Grants) client(ctx context.Context, id string) (client Client, err error) {
 	if g.provider.unseal(clientPurpose, id, &client) {
+		// An id never expires, and the admin may have withdrawn one of its redirects since.
+		client.Redirects = slices.DeleteFunc(client.Redirects, g.rules.forbid)
 		return client, nil
 	}
 	if !slices.Contains(g.rules.Documents, id) {

@@ -130,8 +130,10 @@ func (g *Grants) Redeem(params url.Values) (*Grant, *SingleUse, error) {
 	if !g.provider.unseal(codePurpose, params.Get("code"), &grant) || time.Now().After(grant.Expires) {
 		return nil, nil, refusal
 	}
-	sameClient := TokenHash(grant.Client) == HashToken(params.Get("client_id")) && grant.Redirect == params.Get("redirect_uri")
-	if !sameClient || grant.Challenge != oauth2.S256ChallengeFromVerifier(params.Get("code_verifier")) {
+	sameClient := TokenHash(grant.Client) == HashToken(params.Get("client_id"))
+	// A client of OAuth 2.1 doesn't repeat its redirect, since PKCE does that job.
+	sameRedirect := !params.Has("redirect_uri") || grant.Redirect == params.Get("redirect_uri")
+	if !sameClient || !sameRedirect || grant.Challenge != oauth2.S256ChallengeFromVerifier(params.Get("code_verifier")) {
 		return nil, nil, refusal
 	}
 	if cmp.Or(resourceOf(params), grant.Resource) != grant.Resource {

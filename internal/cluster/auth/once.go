@@ -25,9 +25,15 @@ func newSingleUse(text string, expires time.Time, life time.Duration, refusal er
 	return &SingleUse{Mark: TokenHash(sum[:]), Refusal: refusal, expires: expires, life: life}
 }
 
-// Row records the use. It is a session of no token, so it isn't listed, and other sessions don't displace it.
-func (code *SingleUse) Row() *wire.AddToken {
+// Row records the use by a user, or by the admin if that is "". It is a session of no token, so it isn't listed, and real sessions don't displace it.
+//
+// A user can get codes without end, so all of their marks have one parent, which bounds their number. Only someone who has
+// just used limits.Sessions newer codes as that user displaces a mark, and one more is worth nothing to them.
+func (code *SingleUse) Row(user string) *wire.AddToken {
 	parent := sha512.Sum512_256(code.Mark[:])
+	if user != "" {
+		parent = sha512.Sum512_256([]byte("used codes of " + user))
+	}
 	return &wire.AddToken{Hash: code.Mark[:], Parent: parent[:], ExpiresMs: code.expires.UnixMilli(), LifeMs: code.life.Milliseconds()}
 }
 

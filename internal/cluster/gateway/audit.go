@@ -8,7 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/audit"
@@ -81,10 +84,35 @@ func (c *call) auditEntry(status int, outcome string) *audit.Entry {
 		entry.TokenID = hex.EncodeToString(c.who.Token[:])
 	}
 	entry.Name = c.r.PathValue("name")
-	for _, text := range []*string{&entry.Query, &entry.Repo, &entry.Path, &entry.Name} {
-		*text = fmt.Sprintf("%.*s", auditedText, *text)
-	}
+	shorten(entry, auditedText)
 	return entry
+}
+
+func shorten(entry *audit.Entry, characters int) {
+	for _, text := range []*string{&entry.Query, &entry.Repo, &entry.Path, &entry.Name} {
+		*text = fmt.Sprintf("%.*s", characters, *text)
+	}
+}
+
+// Strangers get so many lines at once, with so many characters of each text, and then one line a second.
+const strangersBurst, strangersText = 1000, 255
+
+// strangersLines bounds the lines of requests that are no known caller's, and that read and changed nothing. Anyone can send
+// those, even where a sign-in is required, and a full disk would stop everyone's reads.
+type strangersLines struct {
+	limiter *rate.Limiter
+	skipped atomic.Int64
+}
+
+// admit reports whether such an entry gets a line, and if so makes it ready for that.
+func (l *strangersLines) admit(entry *audit.Entry) bool {
+	if !l.limiter.Allow() {
+		l.skipped.Add(1)
+		return false
+	}
+	shorten(entry, strangersText)
+	entry.Skipped = l.skipped.Swap(0)
+	return true
 }
 
 // commonHeaders are those that newCall gives every answer.
@@ -120,6 +148,13 @@ func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
 	}
 	entry := c.auditEntry(status, outcome)
 	entry.Action = cmp.Or(entry.Action, route.pattern)
+	byStranger := entry.User == "" && !entry.Admin && !c.trail.begun && !c.changed
+	if byStranger {
+		admitted := s.strangers.admit(entry)
+		if !admitted {
+			return
+		}
+	}
 	if err := c.trail.log.Write(entry); err != nil && c.changed {
 		s.cfg.Log.Error("a change is missing from the audit log", "request", c.id, "action", entry.Action, "name", entry.Name, "error", err)
 	}

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/audit"
@@ -138,4 +141,32 @@ func TestWithoutItsAuditLogAGatewayDisclosesNothingButStillRemovesAccess(t *test
 
 	require.NoError(t, os.Rename(folder+".gone", folder))
 	require.Empty(t, as[api.SearchResponse](c.cluster, c.ok(token, "GET search?q=abc", "")).Results)
+}
+
+func TestTheGatewaysLogHasTheCauseOfASignInThatFailedOnItsSide(t *testing.T) {
+	c := startAudited(t)
+	token := c.token("u1")
+	require.NoError(t, os.RemoveAll(filepath.Dir(c.path)))
+	c.refused(api.CodeUnavailable, "", "POST session", `{"token": "`+token+`"}`)
+	warning := regexp.MustCompile(`level=WARN.*/api/v1/session.*audit\.jsonl`)
+	c.eventually(func() bool { return warning.MatchString(c.logs.String()) })
+}
+
+func TestRefusedStrangersCannotFillTheAuditLog(t *testing.T) {
+	c := startAudited(t)
+	token, strangers := c.token("u1"), &c.server.strangers
+	strangers.limiter.SetLimit(rate.Every(time.Hour))
+	strangers.limiter.SetBurst(1)
+	require.Len(t, c.entryOf(c.call("", "DELETE repos/"+strings.Repeat("x", auditedText), "")).Name, strangersText)
+	for _, line := range []string{"GET status", "POST session", "DELETE session"} {
+		c.call("", line, "", "X-Request-Id", "flood")
+	}
+	c.eventually(func() bool { return strangers.skipped.Load() == 3 })
+	require.NotContains(t, c.text(), "flood")
+
+	// A user's refusal and a stranger's read still have their lines.
+	require.Equal(t, "u1", c.entryOf(c.call(token, "GET status", "")).User)
+	require.Equal(t, "abc", c.entryOf(c.ok("", "GET export?q=abc", "")).Query)
+	strangers.limiter.SetLimit(rate.Inf)
+	require.EqualValues(t, 3, c.entryOf(c.call("", "GET status", "")).Skipped)
 }

@@ -119,6 +119,7 @@ type Server struct {
 	readiness singleflight.Group
 	// refusalLog picks the 429s that are logged.
 	refusalLog *rate.Limiter
+	strangers  strangersLines
 
 	started         time.Time
 	ready, draining atomic.Bool
@@ -209,6 +210,7 @@ func New(cfg Config) *Server {
 	s.newTokens = newTokenChecker(cfg.Catalog)
 	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
+	s.strangers.limiter = rate.NewLimiter(rate.Every(time.Second), strangersBurst)
 	for _, r := range routes {
 		s.add(r)
 	}

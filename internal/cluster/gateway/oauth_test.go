@@ -11,8 +11,10 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/auth/authtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // program is a registered OAuth client, whose user has signed in.
@@ -140,4 +142,36 @@ func TestTheAdminListsOtherRedirectsAndTheOnlyDocumentsThatAreFetched(t *testing
 	p = p.with("client_id", site.URL+"/listed")
 	require.Contains(t, p.allowed().redeem(), auth.MCPTokenPrefix)
 	p.refused(api.CodeInvalidRequest, "", "POST consent", p.with("redirect_uri", "javascript:alert(1)").consentBody(true), p.session...)
+}
+
+func TestARedirectThatTheAdminWithdrewGetsNoMoreCodes(t *testing.T) {
+	const hosted = "https://agent.example/back"
+	p := startProgram(t, auth.ClientRules{Redirects: []string{hosted}})
+	p.cluster = p.anotherGateway(func(cfg *Config) { cfg.Clients = auth.ClientRules{} })
+	p.refused(api.CodeInvalidRequest, "", "POST consent", p.with("redirect_uri", hosted).consentBody(true), p.session...)
+	require.Contains(t, p.allowed().redeem(), auth.MCPTokenPrefix)
+}
+
+func TestAProgramNeedNotRepeatItsRedirect(t *testing.T) {
+	p := startProgram(t, auth.ClientRules{}).allowed()
+	p.params.Del("redirect_uri")
+	require.Contains(t, p.redeem(), auth.MCPTokenPrefix)
+}
+
+func TestAUsersUsedCodesLeaveOnlySoManyRows(t *testing.T) {
+	tier.Integration(t)
+	p := startProgram(t, auth.ClientRules{})
+	var marks []auth.TokenHash
+	for range limits.Sessions + 1 {
+		given := p.allowed()
+		_, code, err := p.server.grants.Redeem(given.params)
+		require.NoError(t, err)
+		marks = append(marks, code.Mark)
+		p.ok("", "DELETE me/tokens", `{"token": "`+given.redeem()+`"}`, p.session...)
+	}
+	for i, mark := range marks {
+		kept, err := p.server.auth.Works(t.Context(), mark)
+		require.NoError(t, err)
+		require.Equal(t, i > 0, kept, "mark %d", i)
+	}
 }

@@ -41,9 +41,9 @@ const slowRequest = time.Second
 func (s *Server) log(c *call, route route, outcome string, took time.Duration, err error) {
 	level := slog.LevelDebug
 	switch {
-	case route.who == open:
-	case outcome == api.CodeUnavailable:
+	case outcome == api.CodeUnavailable && route.load != probe:
 		level = slog.LevelWarn
+	case route.who == open:
 	case outcome == api.CodeRateLimited && s.refusalLog.Allow():
 		level = slog.LevelInfo
 	case took > slowRequest, outcome == outcomeOK && c.changed:

@@ -26,6 +26,6 @@ func (s *Server) addOnce(c *call, code *auth.SingleUse, row *wire.AddToken) erro
 	if !added {
 		return code.Refusal
 	}
-	_, err = s.write(c, addTokenCommand(code.Row()))
+	_, err = s.write(c, addTokenCommand(code.Row(row.User)))
 	return err
 }

@@ -17,6 +17,8 @@ const (
 	ownTokenDays, maxOwnTokenDays = 30, 90
 	// maxOwnTokens bounds the rows that a user can make. Requests that overlap can each take the last place.
 	maxOwnTokens = 100
+	// listedOwnTokens is how many of a user's are enough to end their list.
+	listedOwnTokens = 1000
 )
 
 // requireProviderSession refuses all but a browser whose user has signed in at the provider. If a token could lead to another, a leaked one would never end.
@@ -38,11 +40,20 @@ func (s *Server) requireProviderSession(c *call) error {
 func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more bool, err error) {
 	ctx, cancel := c.briefly()
 	defer cancel()
-	page, err := s.cfg.Catalog.ListTokens(ctx, &wire.ListTokensRequest{User: user})
-	if err != nil {
-		return nil, false, err
+	// Sessions and expired tokens take up a page too, so even a few tokens may be spread over many.
+	var after []byte
+	for len(tokens) < listedOwnTokens {
+		page, err := s.cfg.Catalog.ListTokens(ctx, &wire.ListTokensRequest{User: user, After: after})
+		if err != nil {
+			return nil, false, err
+		}
+		tokens = append(tokens, slices.DeleteFunc(page.Tokens, func(token *wire.AddToken) bool { return len(token.PushOwners) > 0 })...)
+		if len(page.Next) == 0 {
+			return tokens, false, nil
+		}
+		after = page.Next
 	}
-	return slices.DeleteFunc(page.Tokens, func(token *wire.AddToken) bool { return len(token.PushOwners) > 0 }), len(page.Next) > 0, nil
+	return tokens, true, nil
 }
 
 func (s *Server) checkRoomForToken(c *call) error {

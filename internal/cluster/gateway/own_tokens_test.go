@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -79,4 +81,23 @@ func TestACodeHostsTokenIsToldHowToGetSpurs(t *testing.T) {
 		require.Contains(t, string(plain.call(token, "GET session", "").body), "spur token create")
 	}
 	require.NotContains(t, string(c.call("spur_wrong", "GET session", "").body), "looks like")
+}
+
+// sessionsFirst is a catalog whose first page of tokens is all taken up by sessions.
+type sessionsFirst struct{ Catalog }
+
+func (s sessionsFirst) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*wire.ListTokensResponse, error) {
+	if len(req.After) == 0 {
+		return &wire.ListTokensResponse{Next: make([]byte, len(auth.TokenHash{}))}, nil
+	}
+	return s.Catalog.ListTokens(ctx, req)
+}
+
+func TestAUsersSessionsHideNoneOfTheirTokens(t *testing.T) {
+	c, _ := startWithProvider(t, auth.GitHub)
+	c = c.anotherGateway(func(cfg *Config) { cfg.Catalog = sessionsFirst{cfg.Catalog} })
+	session, token := c.signInAtProvider(), c.token("host:17")
+	require.Len(t, as[api.TokenList](c, c.ok("", "GET me/tokens", "", session...)).Tokens, 1)
+	c.ok("", "DELETE me/tokens", `{"token": "`+token+`"}`, session...)
+	c.refused(api.CodeUnauthenticated, token, "GET session", "")
 }
