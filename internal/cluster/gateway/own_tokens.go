@@ -8,6 +8,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -111,6 +112,11 @@ func (s *Server) revokeOwnToken(c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, `Send {"token": …} or {"id": …}.`, "only the admin can end all of a user's tokens")
 	}
 	if c.who.Proof == auth.ByToken && c.who.Token == auth.TokenHash(revoke.Hash) {
+		// Only a live token is worth an entry in the log.
+		owner, err := s.ownerOfSession(c, c.who.Token)
+		if !owner.GetLive() {
+			return cmp.Or[error](err, state.ErrNoToken())
+		}
 		return s.revoke(c, revoke)
 	}
 	if c.who.Proof == auth.ByToken {

@@ -101,3 +101,13 @@ func TestAUsersSessionsHideNoneOfTheirTokens(t *testing.T) {
 	c.ok("", "DELETE me/tokens", `{"token": "`+token+`"}`, session...)
 	c.refused(api.CodeUnauthenticated, token, "GET session", "")
 }
+
+func TestATokenEndsItselfWhileItsUserIsOffTheRoster(t *testing.T) {
+	c, _ := startWithProvider(t, auth.GitHub)
+	token := c.token("host:17")
+	c.ok(root, "PATCH teams/host/accounts", `{"remove": ["host:17"]}`)
+	c.ok(token, "DELETE me/tokens", `{"token": "`+token+`"}`)
+	c.refused(api.CodeUnauthenticated, token, "DELETE me/tokens", `{"token": "`+token+`"}`)
+	c.ok(root, "PATCH teams/host/accounts", `{"add": ["host:17"]}`)
+	c.refused(api.CodeUnauthenticated, token, "GET session", "")
+}

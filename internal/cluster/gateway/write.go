@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"strconv"
@@ -32,6 +33,10 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 		defer time.AfterFunc(slowWrite, c.endTurn).Stop()
 	}
 	command.ByToken = c.who.Credentials().GetTokenHash()
+	// A token can end itself while its user is off the roster, or it would work again on their return.
+	if bytes.Equal(command.ByToken, command.GetRevokeTokens().GetHash()) {
+		command.ByToken = nil
+	}
 	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
 	if err != nil {
 		return nil, err
