@@ -3,7 +3,7 @@
 ## The problem
 
 The queue held callers back only when shards reported waits. When the gateways were the bottleneck the shards idled, so it admitted everything: the real collapse refused 3 of 23,943 searches.
-On [the benchmark](width-benchmark.md), two small gateways that could do 291 searches a second delivered 26 when offered three times that, and still gave up 6% ten seconds later.
+On [the benchmark](width-benchmark.md), two small gateways that could do 291 searches a second delivered 26 when offered three times that, and still gave up 6% from five to ten seconds later.
 
 ## What to follow
 

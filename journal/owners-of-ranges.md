@@ -60,6 +60,9 @@ Quiet links halved an idle cluster: from 20,000 packets a second to 11,000, and 
 
 A lone gateway has no owners, and gains from the rest. With 125 real processes and 400 searches a second, in one run each of 68add370 and d113a76a, its packets fell from 20,300 a second to 13,300, its cores from 2.6 to 1.8, and the shards' cores from 16.8 to 12.8.
 
+A small cluster uses none of this but the cheaper calls. With 48 shards in 4 processes, searches alone took the same time before and after, in five pairs of runs. With writes the new build was slower in four of those pairs: at the whole peak
+on 32 cores, 11 ms against 9 at p50, and 65 against 50 at p99. Its shards used 5 to 10% more CPU in those four. All but one pair had different pushes, and later runs with the same traffic were spoilt by other load. We found no cause, and **it isn't settled.**
+
 ## What failed, and wrong guesses
 
 - **We took packets for the whole cost.** With owners alone the packets fell by 45% and the gateways' CPU by only a fifth. Each call still had a goroutine, which started with a small stack, grew it, and waited twice. That was a third of the CPU.
@@ -71,5 +74,8 @@ A lone gateway has no owners, and gains from the rest. With 125 real processes a
 
 Every wide search waits for the slowest of all owners, and each of those is about 60% busy on two cores, with pushes and collections of garbage beside its parts. The median call takes 6 ms, and the median round 42.
 A gateway's CPU is now 30% sockets and TLS, 15% the calls' own work, and a fifth pushes and feeding. It allocates 120 MB a second, so it collects about once a second.
+
+[Under faults](../docs/performance/width.md#under-faults), a bypassed owner raises the others' median by 30 to 40 ms. Each of them then asks its range directly, which doubles their departures and stretches the gap to its limit. Handing such a range to the remaining owners would avoid that.
+A slow gateway triples the p99, for a reason that we didn't find.
 
 Next we would send one message for all of a departure's searches to a process, decode answers into reused memory, and keep pushes' compression off the cores while parts wait.
