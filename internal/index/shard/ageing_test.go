@@ -80,6 +80,6 @@ func TestAPhraseOfCommonWordsTestsFewOfACallersOwnPaths(t *testing.T) {
 	w.setWord(2, access.Private(othersList))
 	w.push(2, numbered(10, "beta"))
 	w.settle(w.shards[0])
-	work := w.totalWork(w.now(`"the connection information"`), member(1))
+	work := w.totalWork(w.now(`"timed out waiting for response from the connection"`), member(1))
 	require.Less(t, work["a search"], own*cost.Test/2)
 }
