@@ -145,3 +145,7 @@ A second reader agreed, and found the same assumption in the tests of listing th
 
 In the same run, a later test crashed inside the race detector, as `select` ran the timer of a `wait.Sleep` of no length. We infer from the trace that two goroutines of one bubble ran such timers at once, and didn't reproduce it.
 A sleep of no length now makes no timer.
+
+## Timers of no length, again
+
+The race detector crashed in `catalogclient`'s new tests, in six of six runs. `hedge.Call` reset its timer to zero after each refusal, and many calls did so at once in one `synctest` bubble. That confirms the cause that was only inferred for `wait.Sleep`. Both now use `wait.After`, which makes no timer for a wait of no length.

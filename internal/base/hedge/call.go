@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // Policy says how to make one idempotent call to any of several peers.
@@ -81,9 +83,8 @@ func (r *race[T]) report(o outcome[T]) {
 	}
 }
 
-func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
-	began, next := time.Now(), time.NewTimer(wait)
-	defer next.Stop()
+func (r *race[T]) run(untilNext time.Duration) (last outcome[T]) {
+	began, next := time.Now(), wait.After(untilNext)
 	busy, turn := map[int]bool{r.first: true}, 1
 	running := 1
 	var failures []error
@@ -103,16 +104,16 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 			busy[last.peer] = false
 			running--
 			if turn < r.Peers {
-				next.Reset(0)
+				next = wait.After(0)
 			} else {
-				next.Reset(r.Pause)
+				next = wait.After(r.Pause)
 			}
-		case <-next.C:
+		case <-next:
 			if r.Once && turn >= r.Peers {
 				continue
 			}
 			if running > 0 && r.MayHedge != nil && !r.MayHedge() {
-				next.Reset(r.Delay / 8)
+				next = wait.After(r.Delay / 8)
 				continue
 			}
 			for range r.Peers {
@@ -126,7 +127,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 				}
 			}
 			// Attempts thin out as the wait grows, to spare peers that are overloaded.
-			next.Reset(max(r.Delay, time.Since(began)/8))
+			next = wait.After(max(r.Delay, time.Since(began)/8))
 		case <-r.ctx.Done():
 			if last.err == nil {
 				return outcome[T]{err: r.ctx.Err()}

@@ -1,4 +1,4 @@
-// Package wait has the two ways in which Spur's loops wait, both under a context.
+// Package wait has the ways in which Spur's loops wait.
 package wait
 
 import (
@@ -7,14 +7,21 @@ import (
 	"time"
 )
 
+// After is time.After for a wait that may have no length. Timers that are due at once can crash
+// the race detector, when several goroutines of one synctest bubble run theirs together.
+func After(d time.Duration) <-chan time.Time {
+	if d > 0 {
+		return time.After(d)
+	}
+	due := make(chan time.Time, 1)
+	due <- time.Now()
+	return due
+}
+
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	// Timers that are due at once can crash the race detector, when several goroutines of one synctest bubble run theirs together.
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
 	select {
-	case <-time.After(d):
+	case <-After(d):
 		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
