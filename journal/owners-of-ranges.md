@@ -61,7 +61,8 @@ Quiet links halved an idle cluster: from 20,000 packets a second to 11,000, and 
 A lone gateway has no owners, and gains from the rest. With 125 real processes and 400 searches a second, in one run each of 68add370 and d113a76a, its packets fell from 20,300 a second to 13,300, its cores from 2.6 to 1.8, and the shards' cores from 16.8 to 12.8.
 
 A small cluster uses none of this but the cheaper calls. With 48 shards in 4 processes, searches alone took the same time before and after, in five pairs of runs. With writes the new build was slower in four of those pairs: at the whole peak
-on 32 cores, 11 ms against 9 at p50, and 65 against 50 at p99. Its shards used 5 to 10% more CPU in those four. All but one pair had different pushes, and later runs with the same traffic were spoilt by other load. We found no cause, and **it isn't settled.**
+on 32 cores, 11 ms against 9 at p50, and 65 against 50 at p99. Its shards used 5 to 10% more CPU in those four. All but one pair had different pushes.
+Two more pairs with the same traffic, on six cores of a busy machine, went one each way: p99 was 80 ms against 60, and 45 against 56. We found no cause, and **it isn't settled** without runs on an idle machine.
 
 ## What failed, and wrong guesses
 
