@@ -20,6 +20,7 @@ The client sent prepared bodies and obeyed `Retry-After`. Ranges are over the fo
 | The same, once gateways bounded their intake of searches | 532 to 772 | 27 to 65 | 1,048 |
 | And turns are spaced while searches wait (two runs) | 631 to 1,088 | 13 to 198 | 1,076; 0 |
 | And that bound waits 0.7 s for pushes to give way (two runs) | 892 to 1,289, until drained | 13 to 24 | 0; 0 |
+| And a push keeps its turn while it waits for a core | 724 to 1,007 | 21 to 23 | 0 |
 
 **Booked retries.** A `Retry-After` that follows the wait in line is a second or two, so 12,000 refused clients would come back 5,000 times a second. Each refusal therefore books the next free moment, at the pace at which pushes end.
 

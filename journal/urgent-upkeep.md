@@ -23,12 +23,13 @@ None of these had made it searchable after 130 s. Files are those of two replica
 | Fixed shares, with back-pressure | 254 | 216 |
 | Shares rise with the segments and with a push's age, and small pushes merge nothing beside a large one | Several hundred | Up to 160 in 5 s |
 | The same, but small pushes still merge small segments, and short merges pass long ones | 114; 163 | Not summed; 622 |
+| **The same, with lower weights** | 58 | 108 |
 
 The second row showed a fault that was there before. A short job passed a long one only while that had had a quarter of the time on the wall. On a busy core no job gets so much, so a merge of milliseconds waited for one of 60 MB.
 Each save then wrote every waiting segment to a file of its own. A job's part is now counted in its lane's time.
 
-Those runs had weights of 128, 48 and 96 for small pushes, large ones and merges, against 64 for long searches. That left those less than they had, and more of them failed.
-So the weights are now 64, 24 and 48, which on a full core leave long searches what they had. That follows from the arithmetic, and hasn't been measured on a quiet machine.
+The second and third rows had weights of 128, 48 and 96 for small pushes, large ones and merges, against 64 for long searches. That left those less than they had, and more of them failed.
+So the weights are now 64, 24 and 48, which on a full core leave long searches what they had. The machine was far busier in the first row's run, and in the one with 622, than in the last. So the size of the gain isn't known.
 
 ## Next
 

@@ -95,7 +95,7 @@ func TestPushesThatHaveArrivedShareABudgetAndDropNoneOfTheirSenders(t *testing.T
 			burst.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i), bulk(repoNumber(i).Repo, 20, 8000)...)) })
 		}
 		synctest.Wait()
-		require.Len(t, c.budget.small.holders, 1)
+		require.Equal(t, 1, c.budget.small.countHolders())
 		burst.Wait()
 		for i := range pushes {
 			require.Equal(t, idOf(*bulk(repoNumber(i).Repo, 1, 8000)[0].Content), c.repos[repoNumber(i).Repo].files["d0/f0"])

@@ -281,7 +281,7 @@ func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
 			pushes.Go(func() { assert.Equal(t, "ok", c.push(emptying, inline("README", "moved"))) })
 		}
 		synctest.Wait()
-		require.Len(t, c.budget.small.holders, 1)
+		require.Equal(t, 1, c.budget.small.countHolders())
 		c.must(full("c1"), inline("a", "1"))
 		require.Less(t, time.Since(began), 3*c.putTime, "a usual push doesn't wait in that line")
 		pushes.Wait()

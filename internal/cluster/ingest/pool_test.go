@@ -51,6 +51,12 @@ func (p *pool) free() int64 {
 	return p.size - p.held
 }
 
+func (p *pool) countHolders() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.holders)
+}
+
 // fill takes all of a pool for a push that never gives way.
 func (p *pool) fill(t *testing.T) *claim {
 	c := p.claim(party{token: "others"})
