@@ -150,7 +150,8 @@ In the table above, "in part" means that only some of a promise's clauses were t
 
 The first wide run shared its cores with a build and other runs. It had 19 cheap searches with `budget`, six of them under no fault, and two counts with 503.
 It was repeated once, alone on those cores, and had one such search. That came after the slow owner had been bypassed, and its slowest call spent 337 ms outside the shard process, against 0.2 ms inside.
-With no fault, that run's searches took up to 0.94 s. So overload is the likely cause, but no control was run, and promises 62 and 72 are in doubt at that width.
+With no fault, that run's searches took up to 0.94 s. So overload is the likely cause, but that isn't proved, and promises 62 and 72 are in doubt at that width.
+Two later wide runs, at 2a3b067, aren't in the totals, and both passed. Seed 46901 had 29 overlapping faults and 1,169 reads, and 46902 had 12 single faults of gateways and 2,815 reads. d26cf91 passed the latter too, with like times.
 
 Three set cases held. A push whose client hung up while it waited in line never landed, nor did one whose token was revoked there. Links that died unseen while idle cost no search a shard.
 
@@ -159,7 +160,7 @@ Three set cases held. A push whose client hung up while it waited in line never 
 - **Slow clients held up a small push.** Sixty zstd bodies that stopped inside their header kept the memory for small pushes, and another token's push of 180 KB took 14.3 s. Since 7444634 it takes 0.1 s.
 - **Work told of a private repository's paths.** With 3,000 hidden files between two of the caller's reader lists, 150 right guesses at a path counted 173 µs, and wrong ones 74. At d26cf91 they were equal, and since d18afee they are again.
 
-The same case still shows 99 µs for words, where d26cf91 showed 153, and 99 µs for `symbol:`, where it showed none. That is the manual's limit of some nanoseconds for each block.
+The same case still shows 99 µs for words, where d26cf91 showed 153, and 99 µs for `symbol:`, where it showed none. That is the manual's limit of some nanoseconds for each block. The shard's author found that d26cf91 [had the gap for `symbol:` too](sights.md#what-remains), given one readable definition.
 The hidden files' language or extension adds 35 to 70 µs of real time that isn't counted, and added about 45 at d26cf91. Charged work was always equal, and a secret of one file made no gap in counted work.
 
 ### Promises that got weaker
