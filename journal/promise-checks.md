@@ -155,6 +155,8 @@ Two later wide runs, at 2a3b067, aren't in the totals, and both passed. Seed 469
 
 Three set cases held. A push whose client hung up while it waited in line never landed, nor did one whose token was revoked there. Links that died unseen while idle cost no search a shard.
 
+A last set of six runs was made on 361fb40, with seeds 46951 to 46955. Five passed, with 63 faults and 10,994 reads. In the sixth, [etcd hung after a kill](bugs/a-kill-at-the-first-start-hung-etcd.md), which broke promise 76. Its fix came after the check.
+
 ### New bugs
 
 - **Slow clients held up a small push.** Sixty zstd bodies that stopped inside their header kept the memory for small pushes, and another token's push of 180 KB took 14.3 s. Since 7444634 it takes 0.1 s.

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/log"
 )
@@ -36,6 +37,8 @@ type disk struct {
 	// suspect means that the log is unreadable, or that the last start never
 	// finished, which is how a damaged database shows.
 	suspect bool
+	// unbegun means that the first start was cut short after it had made the log, and before it had listed the members there.
+	unbegun bool
 }
 
 func readDisk(dir string, logger *slog.Logger) disk {
@@ -43,7 +46,9 @@ func readDisk(dir string, logger *slog.Logger) disk {
 	_, err := os.Stat(d.marker())
 	d.suspect = err == nil
 	if !d.empty() {
-		if d.tail, err = readTail(datadir.ToWALDir(dir)); err != nil {
+		d.tail, err = readTail(datadir.ToWALDir(dir))
+		d.unbegun = d.suspect && err == nil && d.tail == tail{}
+		if err != nil {
 			logger.Error("the Raft log is damaged", "error", err)
 			d.suspect = true
 		}
@@ -155,6 +160,14 @@ func (d disk) markStarting() error { return durable.WriteFile(d.marker(), nil) }
 func (d disk) markStarted() error {
 	return errors.Join(os.Remove(d.marker()), durable.Sync(datadir.ToSnapDir(d.dir)),
 		durable.Sync(datadir.ToMemberDir(d.dir)), durable.Sync(d.dir))
+}
+
+// setAsideIfUnbegun lets a lone member start afresh. etcd would take its log for that of a cluster with no members, and never elect a leader.
+func (d disk) setAsideIfUnbegun() error {
+	if !d.unbegun {
+		return nil
+	}
+	return aside.Move(datadir.ToMemberDir(d.dir))
 }
 
 // wipe is safe only while both other members hold every committed entry. If it

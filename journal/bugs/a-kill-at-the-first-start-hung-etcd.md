@@ -1,0 +1,11 @@
+# A kill at the first start left a lone etcd member hanging
+
+**How it showed.** The independent check recovered a backup, and killed `spur up` seven times as it started. Its etcd member then never became ready, and logged nothing.
+
+**Cause.** The Raft log held only its header. etcd makes that file first, and lists the members in it afterwards. On the next start it finds a log, so it founds nothing, and a cluster with no members elects no leader.
+
+**Fix.** A lone member whose last start never finished, and whose log is readable and has no entry, sets its folder aside and starts afresh. It deletes nothing, in case the log was emptied by damage. The catalog then finds an empty etcd, as after any loss of that disk.
+
+**Test.** `TestALoneMemberStartsAfterAKillBeforeItsFirstEntry`. The same kill of one member in three hasn't been tried.
+
+**Cost.** None.
