@@ -15,7 +15,7 @@ type promotedSource struct {
 	promoted locations.List
 }
 
-func (s *shardView) newPromotedSource(all *contentSource, tier uint8) promotedSource {
+func (r *request) newPromotedSource(all *contentSource, tier uint8) promotedSource {
 	promoted := all.Promoted[tier]
 	docs := func(c *cursors) segment.Iterator {
 		candidates := all.docs(c)
@@ -24,7 +24,7 @@ func (s *shardView) newPromotedSource(all *contentSource, tier uint8) promotedSo
 		}
 		return segment.And(new(promoted), candidates)
 	}
-	return promotedSource{s.newContentSource(all.index, docs), tier, promoted}
+	return promotedSource{r.newContentSource(all.index, docs), tier, promoted}
 }
 
 func (s promotedSource) appendPartitions(dst []partition, _ bool) []partition {
