@@ -48,6 +48,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
 | [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
+| [stages-of-a-scan](stages-of-a-scan.md) | Where a first attempt to divide the scan is kept, and why it is out. **A record** |
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
@@ -134,6 +135,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits. **A record** |
+| [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost. **A record** |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push. **A record** |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found. **A record** |
 | [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies. **A record** |

@@ -1,0 +1,24 @@
+# The main job on a small cluster, since d26cf91
+
+Each comparison ran both commits three times, in turn, on a virtual machine of 32 AMD EPYC cores. d26cf91's `spur-lab` drove both, with signed-in callers and 30% private code. The first load ages the shards, and the second is the peak. No answer was wrong.
+
+    spur up --data DIR --shards 48 --nodes 4 --catalogs 3 --etcd-members 3 &
+    LAB="--server http://127.0.0.1:7070 --data DIR"
+    spur-lab corpus load $LAB --repos 3000
+    spur-lab load $LAB --duration 15s --searches 20 --pushes 500
+    spur-lab load $LAB --duration 20s
+
+| Host, and the last load's seed | Commit | Search p50, ms | Search p99, ms | Acknowledged p99, s | Searchable p99, s |
+|---|---|---|---|---|---|
+| Quiet, 2 | d26cf91 | 19, 18, 18 | 119, 106, 115 | 0.20, 0.18, 0.20 | 1.5, 1.1, 1.7 |
+| | a8b4536 | 15, 13, 12 | 100, 76, 73 | 0.27, 0.17, 0.21 | 1.0, 0.8, 0.7 |
+| Busy, 12 | d26cf91 | 28, 31, 28 | 179, 173, 157 | 1.7, 2.2, 1.7 | 5.2, 6.4, 5.3 |
+| | 361fb40 | 27, 23, 15 | 247, 182, 81 | **11.6, 9.3,** 0.9 | **12.2, 10.3,** 2.0 |
+
+On the busy host, the cores waited for other tenants for 33, 30 and 19 s in d26cf91's runs, and 57, 29 and 6 s in the others. So only the middle pair is like for like. On the quiet host they waited under 2 s.
+
+**Where the shards barely keep up, the slowest pushes now wait far longer, and the slowest searches gain nothing by it.** In the worst run the load generator also dropped 2% of its pushes.
+The cause hasn't been isolated. Two suspects are both in [the budget for pushes](one-budget-for-pushes.md):
+
+- The backlog is bounded at about two seconds, and d26cf91 carried this load with a median lag of 1.9 to 2.7 s. Owners take turns, so the busiest would bear all of the delay.
+- 21e01c6 spaces the turns of pushes while searches wait for a core, which doesn't help if it is the shards that took the cores.
