@@ -149,3 +149,9 @@ A sleep of no length now makes no timer.
 ## Timers of no length, again
 
 The race detector crashed in `catalogclient`'s new tests, in six of six runs. `hedge.Call` reset its timer to zero after each refusal, and many calls did so at once in one `synctest` bubble. That confirms the cause that was only inferred for `wait.Sleep`. Both now use `wait.After`, which makes no timer for a wait of no length.
+
+## A test of privacy that needs idle cores
+
+`TestPrivateRepositoriesChangeNoAnswer` failed in both full runs after the command line's tests and the race detector began to run beside it. On idle cores its costliest query takes 128 ms, and a shard stops at 200. On busy ones, five tries in a row took longer, so the last was cut short.
+
+We suspected the faster shard. But in one run side by side, its questions took 1,862 ms in all on d26cf91, and 1,794 on 9089ab5. The test is unchanged, and CI now runs it alone. It should come to count work, so that no clock can fail it.
