@@ -155,3 +155,7 @@ The race detector crashed in `catalogclient`'s new tests, in six of six runs. `h
 `TestPrivateRepositoriesChangeNoAnswer` failed in both full runs after the command line's tests and the race detector began to run beside it. On idle cores its costliest query takes 128 ms, and a shard stops at 200. On busy ones, five tries in a row took longer, so the last was cut short.
 
 We suspected the faster shard. But in one run side by side, its questions took 1,862 ms in all on d26cf91, and 1,794 on 9089ab5. The test is unchanged, and CI now runs it alone. It should come to count work, so that no clock can fail it.
+
+## An oracle that asked for a replaced checkpoint
+
+Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have random names, so a seed doesn't fix which one a copy lacks. The oracle required every held object, even the parts of a replaced checkpoint, which nothing needs and which the catalog excuses on purpose. It now leaves out those parts alone. A second model read the change, and had the files that are kept for healing named in it.

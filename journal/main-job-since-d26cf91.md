@@ -14,10 +14,12 @@ Each comparison ran both commits three times, in turn, on a virtual machine of 3
 | | a8b4536 | 15, 13, 12 | 100, 76, 73 | 0.27, 0.17, 0.21 | 1.0, 0.8, 0.7 |
 | Busy, 12 | d26cf91 | 28, 31, 28 | 179, 173, 157 | 1.7, 2.2, 1.7 | 5.2, 6.4, 5.3 |
 | | 361fb40 | 27, 23, 15 | 247, 182, 81 | **11.6, 9.3,** 0.9 | **12.2, 10.3,** 2.0 |
+| Busy in the first run only, 12 | d26cf91 | 34, 24, 21 | 167, 149, 119 | 2.5, 1.1, 0.7 | 7.0, 4.1, 2.8 |
+| | 25c50cb | 15, 19, 17 | 81, 95, 82 | 1.2, **7.3, 3.3** | 2.9, 8.7, 4.4 |
 
 On the busy host, the cores waited for other tenants for 33, 30 and 19 s in d26cf91's runs, and 57, 29 and 6 s in the others. So only the middle pair is like for like. On the quiet host they waited under 2 s.
 
-**Where the shards barely keep up, the slowest pushes now wait far longer, and the slowest searches gain nothing by it.** In the worst run the load generator also dropped 2% of its pushes.
+**Where the shards barely keep up, the slowest pushes now wait far longer.** In the worst run the load generator also dropped 2% of its pushes.
 The cause hasn't been isolated. Two suspects are both in [the budget for pushes](one-budget-for-pushes.md):
 
 - The backlog is bounded at about two seconds, and d26cf91 carried this load with a median lag of 1.9 to 2.7 s. Owners take turns, so the busiest would bear all of the delay.

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -158,8 +159,29 @@ func (h *storeHistory) tryAnotherStore() {
 	h.t.Log("  it was taken")
 	h.others = append(h.others, own)
 	var held []string
-	h.read(func(v *state.View) { held = v.HeldObjects("", 1<<20) })
+	h.read(func(v *state.View) { held = heldButForReplacedCheckpoints(v) })
 	require.Subset(h.t, other.Names(), held, "a store was taken unasked")
+}
+
+// heldButForReplacedCheckpoints leaves out the parts that stay held only for whoever was reading them. Nothing is restored from those.
+func heldButForReplacedCheckpoints(v *state.View) []string {
+	kept := v.Checkpoints(nil)
+	var files []*wire.CheckpointFile
+	for shard := range v.Meta().Cluster.Live().All() {
+		kept = slices.Concat(kept, v.Checkpoints(&shard))
+		files = append(files, v.KeptFiles(shard)...)
+	}
+	for _, saved := range kept {
+		files = append(files, saved.Files...)
+	}
+	var keptParts []string
+	for _, file := range files {
+		keptParts = append(keptParts, file.Parts...)
+	}
+	return slices.DeleteFunc(v.HeldObjects("", 1<<20), func(object string) bool {
+		_, kind, _, _ := objstore.ParseName(object)
+		return kind == "part1" && !slices.Contains(keptParts, object) && !v.IsOnlyKeptForRefill(object)
+	})
 }
 
 // runBackup notes what a run that succeeds has vouched for.
