@@ -149,6 +149,8 @@ func (w *world) hintOfEmpty(query string) string {
 	return page.Hint
 }
 
+var lfsPointer = "version https://git-lfs.github.com/spec/v1\noid sha256:" + strings.Repeat("4d", 32) + "\nsize 12345\n"
+
 func filesThatAreNotText(w *world) {
 	for _, c := range []struct{ repo, path, content, query, lists, unaffected string }{
 		{"gbk", "a.c", "// \xc4\xe3\xba\xc3\n", "你好", "is:lossy", "needle"},
@@ -156,6 +158,8 @@ func filesThatAreNotText(w *world) {
 		{"wide", "a.ps1", "n\x00e\x00e\x00d\x00l\x00e\x00", "needle", "is:binary-source", "path:needle"},
 		{"nul", "a.go", "needle\n\x00\n", "needle", "is:binary-source", "path:needle"},
 		{"book", "a.ipynb", `{"source": ["print(\"hi\")\n"]}`, `print("hi")`, "path:*.ipynb", "needle"},
+		{"large", "schema.sql", lfsPointer, "invoice_total", "is:lfs", "path:needle"},
+		{"windows", "schema.sql", strings.ReplaceAll(lfsPointer, "\n", "\r\n"), "invoice_total", "is:lfs", "path:needle"},
 		{"mac", "a.py", "x = 1\rimport os\r", "/^import/", "is:cr-only", "needle"},
 	} {
 		w.push(c.repo, files{c.path: c.content, "ordinary.go": "package a\r\n"})
@@ -169,6 +173,10 @@ func filesThatAreNotText(w *world) {
 	require.Empty(w, w.hintOfEmpty("needle repo:@/images"))
 	w.finds("is:binary repo:@/images", "images/logo.png", "images/de.mo", "images/tool")
 	w.finds("is:binary-source org:@", "wide/a.ps1", "nul/a.go")
+
+	w.push("art", files{"logo.png": lfsPointer, "about-lfs.md": "A pointer looks like this:\n" + lfsPointer})
+	require.Empty(w, w.hintOfEmpty("needle repo:@/art"))
+	w.finds("is:lfs repo:@/art", "art/logo.png")
 }
 
 func onlyFilesInScope(w *world) {

@@ -86,6 +86,8 @@ const (
 	Notebook
 	// CROnly marks a text whose lines mostly end in a lone carriage return.
 	CROnly
+	// LFSPointer marks a file that stands for content in Git LFS.
+	LFSPointer
 
 	roleShift = 14
 )

@@ -7,29 +7,35 @@ import (
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
-// Any large scope has a binary file, and one in a language without definitions. They are a
+// Any large scope has a binary file, one in Git LFS, and one in a language without definitions. They are a
 // likely cause of an empty answer only if the query chose its files, and a good part of those are such.
 const (
-	binaryOneIn, undefinedOneIn = 20, 4
+	obstaclesByShare = query.BinarySources | query.LFSSources | query.NoDefinitions
+
+	unsearchedOneIn, undefinedOneIn = 20, 4
 	// mostCounted locations, or half as many, tell those shares well enough. Every empty answer with a path: pays for them.
 	mostCounted = 300
 )
 
 // census counts the live locations in a query's scope.
 type census struct {
-	files, binarySources int
+	files, binarySources, lfsSources int
 	// undefined are those of the sources whose language has no definitions.
 	sources, undefined int
 }
 
 // likely returns those of the obstacles that the census bears out.
 func (c *census) likely() (found query.Obstacles) {
-	if c.binarySources > 0 && c.binarySources*binaryOneIn >= c.files {
+	if c.binarySources > 0 && c.binarySources*unsearchedOneIn >= c.files {
 		found |= query.BinarySources
+	}
+	if c.lfsSources > 0 && c.lfsSources*unsearchedOneIn >= c.files {
+		found |= query.LFSSources
 	}
 	if c.undefined > 0 && c.undefined*undefinedOneIn >= c.sources {
 		found |= query.NoDefinitions
@@ -43,6 +49,9 @@ func (c *census) add(at locations.Ref) {
 	if at.Is(locations.IsBinarySource) && role <= locations.Document {
 		c.binarySources++
 	}
+	if at.Is(locations.IsLFSPointer) && role <= locations.Document && linguist.SuggestsText(string(at.Path()), at.Language()) {
+		c.lfsSources++
+	}
 	if role == locations.Source {
 		c.sources++
 		if grammarAt(at) == symbols.None {
@@ -54,6 +63,7 @@ func (c *census) add(at locations.Ref) {
 func (c *census) include(other census) {
 	c.files += other.files
 	c.binarySources += other.binarySources
+	c.lfsSources += other.lfsSources
 	c.sources += other.sources
 	c.undefined += other.undefined
 }
@@ -97,11 +107,8 @@ func (r *request) choosesFiles(e *query.Expr) bool {
 	}
 }
 
-// takeCensus counts nothing unless the query chooses its files.
+// takeCensus needs a query that chooses its files.
 func (r *request) takeCensus() (c census) {
-	if !r.choosesFiles(r.Root) {
-		return c
-	}
 	var sample sampledCensus
 	for _, shard := range r.shards {
 		r.reading = shard

@@ -79,6 +79,9 @@ func (c *classifier) setText(doc segment.Doc) {
 	if bytes.Count(text, []byte("\r")) > bytes.Count(text, []byte("\n")) {
 		c.content |= locations.CROnly
 	}
+	if linguist.IsLFSPointer(text) {
+		c.content |= locations.LFSPointer
+	}
 }
 
 // isStandIn reports whether a doc is the empty one that is stored for an oversized file.

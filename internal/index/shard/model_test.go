@@ -267,7 +267,7 @@ func (q *modelQuery) inScope(run scan.Run, p *modelPlace) bool {
 	}) != query.No
 }
 
-// obstacles leaves out notebooks and CR-only files, which no history has.
+// obstacles leaves out notebooks, CR-only files and pointers to Git LFS, which no history has.
 func (q *modelQuery) obstacles(run scan.Run) (found query.Obstacles) {
 	for _, p := range q.live(q.view.ContentEpoch) {
 		content := q.contents[p.id]

@@ -9,11 +9,11 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
 // upgrade writes anew each run that an earlier release wrote, with classes from the stored text where their rules have changed.
-// It is
-// part of opening a folder, so no replica ever answers by the old rules. It saves after each run,
+// It is part of opening a folder, so no replica ever answers by the old rules. It saves after each run,
 // and after a crash goes on with the next.
 func (s *Shard) upgrade() error {
 	for _, old := range s.current.runs {
@@ -40,8 +40,7 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	defer func() { file.free() }()
 	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
-		// Earlier releases took an oversized file for an empty one, if it had been moved by its id.
-		if !old.MayClassifyOtherwise(e) && !s.current.hasStandIn(e.Blob) {
+		if !old.MayClassifyOtherwise(e) && !s.current.mayLackFlag(e.Blob) {
 			return
 		}
 		if file.v == nil || file.id != e.Blob {
@@ -68,7 +67,13 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	return nil
 }
 
-func (v *version) hasStandIn(id blob.ID) bool {
+// mayLackFlag reports whether earlier releases may have missed a property of a blob. They took an oversized
+// file for an empty one, if it had been moved by its id, and didn't know pointers to Git LFS.
+func (v *version) mayLackFlag(id blob.ID) bool {
 	index, doc, ok := v.Find(id)
-	return ok && isStandIn(v.contents[index].Info(doc))
+	if !ok {
+		return false
+	}
+	info := v.contents[index].Info(doc)
+	return isStandIn(info) || linguist.MayBeLFSPointer(int(info.RawSize))
 }

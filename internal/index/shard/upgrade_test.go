@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -184,4 +186,23 @@ func copyToDisk(t *testing.T, dir string) *disktest.FS {
 	}
 	require.NoError(t, errors.Join(fs.SyncDir("/"), fs.SyncDir("/shard")))
 	return fs
+}
+
+// earlierPointersWorld has a pointer to Git LFS, which version 4 didn't mark. testdata/v4-pointers is the replica that its release saved after it.
+func earlierPointersWorld(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{
+		"schema.sql": "version https://git-lfs.github.com/spec/v1\noid sha256:" + strings.Repeat("4d", 32) + "\nsize 12345\n",
+		"other.sql":  strings.Repeat("select 1;\n", 13),
+	})
+	return w
+}
+
+func TestVersion4sPointersToGitLFSAreMarked(t *testing.T) {
+	w := earlierPointersWorld(t)
+	w.openStored("testdata/v4-pointers")
+	require.Equal(t, []string{"1:schema.sql"}, w.find("is:lfs", admin))
+	req := all(w.now("invoice_total path:schema.sql"))
+	req.CountOversized = true
+	require.EqualValues(t, query.LFSSources, w.search(req, admin).Obstacles)
 }

@@ -14,6 +14,7 @@ var obstacleAdvice = []struct {
 }{
 	{query.LossyFiles, "Some files in scope aren't UTF-8, so only their ASCII text can be found", "is:lossy"},
 	{query.BinarySources, "Some source files in scope are binary (they hold a NUL, as UTF-16 with no byte-order mark does), so only their paths were searched", "is:binary-source"},
+	{query.LFSSources, "Some files in scope are kept in Git LFS, so only their paths and pointers were searched, and not their content", "is:lfs"},
 	{query.CROnlyFiles, `Some files in scope end their lines with a lone CR, which ^, $ and \n don't take for a line break`, "is:cr-only"},
 	{query.Notebooks, `Some notebooks in scope store their code as JSON strings, in which " is \" and \ is \\, and each line is quoted`, "path:*.ipynb"},
 }

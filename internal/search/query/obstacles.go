@@ -22,13 +22,15 @@ const (
 	CROnlyFiles
 	// NoDefinitions are sources in a language in which symbol: finds nothing.
 	NoDefinitions
+	// LFSSources have the name of a text file, and hold only a pointer to Git LFS.
+	LFSSources
 )
 
 // Obstacles returns those that could keep this query from a match.
 func (q *Query) Obstacles() (all Obstacles) {
 	for _, t := range q.Terms {
 		if t.Positive && t.Kind.ReadsContent() {
-			all |= BinarySources | obstaclesOf(t.Pattern.Regexp)
+			all |= BinarySources | LFSSources | obstaclesOf(t.Pattern.Regexp)
 			if t.Kind == Symbol {
 				all |= NoDefinitions
 			}

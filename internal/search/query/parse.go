@@ -289,7 +289,7 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 		if kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy or is:cr-only.", "is: doesn't know %q", t.Value)
+		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy, is:cr-only or is:lfs.", "is: doesn't know %q", t.Value)
 	default:
 		language, ok := LookUpLanguage(name)
 		if ok {

@@ -47,10 +47,11 @@ const (
 	BinarySource
 	Lossy
 	CROnly
+	LFSPointer
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only",
+	"text", "content", "symbol", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
 // ClassNames returns the values of is:.
