@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
+- [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
+- [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)
 - [An unreadable source of `spur up` looked fresh](an-unreadable-source-looked-fresh.md)
 - [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)

@@ -96,8 +96,6 @@ type followed struct {
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
-	// isLeftOut says that the user has been told so.
-	isLeftOut bool
 	// omissions are those of its last push, which have been logged.
 	omissions []string
 }
@@ -242,7 +240,6 @@ func (f *follower) changed(ctx context.Context) []*Source {
 func (f *follower) noteMissed(reached map[string]bool) {
 	for path, state := range f.known {
 		if reached[state.source.Origin.Place] {
-			state.isLeftOut = false
 			continue
 		}
 		if err := f.whyUnreadable(path); err != nil && state.pushed != "" {
@@ -254,11 +251,13 @@ func (f *follower) noteMissed(reached map[string]bool) {
 			continue
 		}
 		isLeftOut := state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
-		if isLeftOut && !state.isLeftOut {
-			f.Log.Warn("this is now left out, so its repository isn't updated; to follow it, give its path", "path", path, "repo", state.source.Name)
+		if !isLeftOut {
+			state.failure, state.stoppedAt = "", time.Time{} // No push would notice that it is fresh again.
+		} else if state.failure != whyLeftOut {
+			f.Log.Warn("this is now left out, so answers say that its repository is stale; to follow it, give its path", "path", path, "repo", state.source.Name)
+			state.failure = whyLeftOut // So it is pushed as soon as it is back.
+			f.markStopped(state, whyLeftOut)
 		}
-		state.isLeftOut = isLeftOut
-		state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
 	}
 }
 

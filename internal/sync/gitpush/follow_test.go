@@ -267,6 +267,32 @@ func TestASourceIsStaleWhileItCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestACloneIsStaleWhileItIsLeftOut(t *testing.T) {
+	for name, change := range map[string]struct{ do, undo func(top pushtest.Dir) }{
+		"ignored": {
+			do:   func(top pushtest.Dir) { top.Write(pushtest.Files{".gitignore": "tool/\n"}) },
+			undo: func(top pushtest.Dir) { require.NoError(t, os.Remove(top.Join(".gitignore"))) },
+		},
+		"without its .git": {
+			do:   func(top pushtest.Dir) { require.NoError(t, os.Rename(top.Join("tool/.git"), top.Join("../aside"))) },
+			undo: func(top pushtest.Dir) { require.NoError(t, os.Rename(top.Join("../aside"), top.Join("tool/.git"))) },
+		},
+	} {
+		s, top := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "me/src"))
+		top.Commit(pushtest.Files{"a": "1"})
+		pushtest.Init(t, top.Join("tool")).Commit(pushtest.Files{"b": "2"})
+		look := startFollower(t, s, top.Path)
+		change.do(top)
+		for range 2 {
+			look()
+			require.Contains(t, s.Repo("src/tool").SyncError, "doesn't follow it", name)
+		}
+		change.undo(top)
+		look()
+		require.Empty(t, s.Repo("src/tool").Sync, name)
+	}
+}
+
 func TestASourceThatWasDeletedOrHasMovedIsNotStale(t *testing.T) {
 	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
 	pushtest.Init(t, me.Join("src/tool")).Commit(pushtest.Files{"b": "2"})

@@ -17,6 +17,7 @@ const followerSync = "up"
 const (
 	whyRefused = "its folder has changed, and others can read it, so it needs 'spur push --repo'"
 	whyFailed  = "its folder can't be read or pushed; the log of spur up says why"
+	whyLeftOut = "its folder is now ignored, or no longer a git repository, so spur up doesn't follow it"
 )
 
 func (f *follower) markStopped(state *followed, why string) {
@@ -30,7 +31,7 @@ func (f *follower) hasOwnRepo(ctx context.Context, source *Source) bool {
 	return err == nil && repo.Origin.Place == source.Origin.Place
 }
 
-// reportStopped has answers call a repository stale for as long as its source can't be read, or its pushes fail.
+// reportStopped has answers call a repository stale for as long as its source can't be read, is left out, or fails to push.
 // It writes only when those change. If that fails, the next look tries again.
 func (f *follower) reportStopped(ctx context.Context) {
 	const atOnce = 0.001
