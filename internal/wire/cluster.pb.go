@@ -79,6 +79,65 @@ func (PushState) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+type SplitObstacle int32
+
+const (
+	SplitObstacle_NO_OBSTACLE SplitObstacle = 0
+	// A repository is damaged, or a checkpoint is being renewed.
+	SplitObstacle_AWAITS_REPAIR SplitObstacle = 1
+	// A replica of the shard or of its halves is down, or is being moved.
+	SplitObstacle_AWAITS_REPLICAS SplitObstacle = 2
+	// A machine of the shard lacks the free space for its halves.
+	SplitObstacle_AWAITS_ROOM SplitObstacle = 3
+	// An export or another long request still asks the shard.
+	SplitObstacle_AWAITS_REQUESTS SplitObstacle = 4
+)
+
+// Enum value maps for SplitObstacle.
+var (
+	SplitObstacle_name = map[int32]string{
+		0: "NO_OBSTACLE",
+		1: "AWAITS_REPAIR",
+		2: "AWAITS_REPLICAS",
+		3: "AWAITS_ROOM",
+		4: "AWAITS_REQUESTS",
+	}
+	SplitObstacle_value = map[string]int32{
+		"NO_OBSTACLE":     0,
+		"AWAITS_REPAIR":   1,
+		"AWAITS_REPLICAS": 2,
+		"AWAITS_ROOM":     3,
+		"AWAITS_REQUESTS": 4,
+	}
+)
+
+func (x SplitObstacle) Enum() *SplitObstacle {
+	p := new(SplitObstacle)
+	*p = x
+	return p
+}
+
+func (x SplitObstacle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SplitObstacle) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (SplitObstacle) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[1]
+}
+
+func (x SplitObstacle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SplitObstacle.Descriptor instead.
+func (SplitObstacle) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 // RunBytes is empty if the gateway doesn't have the run.
 type RunBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2840,7 +2899,12 @@ type GetCheckpointsResponse struct {
 	// A damaged repository may need any content of this shard, so none may be deleted.
 	Healing bool `protobuf:"varint,26,opt,name=healing,proto3" json:"healing,omitempty"`
 	// As in Checkpoints.
-	KeptFiles     []*CheckpointFile `protobuf:"bytes,27,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
+	KeptFiles []*CheckpointFile `protobuf:"bytes,27,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
+	// While the shard's parent is live: that one's checkpoints, from which a replica can be cut, and its Renewal.
+	Seeds        []*Checkpoint `protobuf:"bytes,30,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	SeedsRenewal *Renewal      `protobuf:"bytes,31,opt,name=seeds_renewal,json=seedsRenewal,proto3" json:"seeds_renewal,omitempty"`
+	// The shard's parent can't retire until it has taken more checkpoints.
+	SplitWaits    bool `protobuf:"varint,32,opt,name=split_waits,json=splitWaits,proto3" json:"split_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2985,6 +3049,27 @@ func (x *GetCheckpointsResponse) GetKeptFiles() []*CheckpointFile {
 		return x.KeptFiles
 	}
 	return nil
+}
+
+func (x *GetCheckpointsResponse) GetSeeds() []*Checkpoint {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *GetCheckpointsResponse) GetSeedsRenewal() *Renewal {
+	if x != nil {
+		return x.SeedsRenewal
+	}
+	return nil
+}
+
+func (x *GetCheckpointsResponse) GetSplitWaits() bool {
+	if x != nil {
+		return x.SplitWaits
+	}
+	return false
 }
 
 type ObjectName struct {
@@ -3439,7 +3524,10 @@ type NodeReport struct {
 	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// The free space on its disk, unless that couldn't be read.
-	FreeBytes     *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	// The work that it has charged to searches lately, and the time that this took.
+	ChargedUs     uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
+	BusyUs        uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3512,6 +3600,20 @@ func (x *NodeReport) GetVersion() string {
 func (x *NodeReport) GetFreeBytes() uint64 {
 	if x != nil && x.FreeBytes != nil {
 		return *x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetChargedUs() uint64 {
+	if x != nil {
+		return x.ChargedUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetBusyUs() uint64 {
+	if x != nil {
+		return x.BusyUs
 	}
 	return 0
 }
@@ -3864,7 +3966,11 @@ type ClusterStatus struct {
 	OutdatedBytes uint64 `protobuf:"varint,41,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	LeaderVersion string `protobuf:"bytes,60,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// The moment that the newest backup holds, in seconds since 1970, or 0 if the leader knows of none.
-	LastBackup    int64 `protobuf:"varint,61,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	LastBackup int64 `protobuf:"varint,61,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	// The content of the largest serving shard.
+	LargestShardBytes uint64 `protobuf:"varint,210,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
+	// What keeps the next step of a split from being taken, if it isn't only time.
+	SplitObstacle SplitObstacle `protobuf:"varint,211,opt,name=split_obstacle,json=splitObstacle,proto3,enum=spur.SplitObstacle" json:"split_obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4072,6 +4178,20 @@ func (x *ClusterStatus) GetLastBackup() int64 {
 		return x.LastBackup
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetLargestShardBytes() uint64 {
+	if x != nil {
+		return x.LargestShardBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSplitObstacle() SplitObstacle {
+	if x != nil {
+		return x.SplitObstacle
+	}
+	return SplitObstacle_NO_OBSTACLE
 }
 
 type PaceRequest struct {
@@ -4336,7 +4456,10 @@ type NodeStatus struct {
 	// The shards that no other process serves, or will once a surplus replica is dropped.
 	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
 	// Empty if this leader has had no report from it.
-	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	// As in its last NodeReport.
+	ChargedUs     uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
+	BusyUs        uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4404,6 +4527,20 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetChargedUs() uint64 {
+	if x != nil {
+		return x.ChargedUs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBusyUs() uint64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
 }
 
 var File_cluster_proto protoreflect.FileDescriptor
@@ -4641,7 +4778,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12!\n" +
 	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xa1\x04\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x9e\x05\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4662,7 +4799,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x19 \x01(\fR\adamaged\x12\x18\n" +
 	"\ahealing\x18\x1a \x01(\bR\ahealing\x123\n" +
 	"\n" +
-	"kept_files\x18\x1b \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\" \n" +
+	"kept_files\x18\x1b \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\x12&\n" +
+	"\x05seeds\x18\x1e \x03(\v2\x10.spur.CheckpointR\x05seeds\x122\n" +
+	"\rseeds_renewal\x18\x1f \x01(\v2\r.spur.RenewalR\fseedsRenewal\x12\x1f\n" +
+	"\vsplit_waits\x18  \x01(\bR\n" +
+	"splitWaits\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
@@ -4691,7 +4832,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xe8\x01\n" +
+	"standingIn\"\xa0\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -4701,7 +4842,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
-	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
+	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
+	"\abusy_us\x18\r \x01(\x04R\x06busyUsB\r\n" +
 	"\v_free_bytes\"\xe5\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -4736,7 +4880,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbc\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xaa\a\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4767,7 +4911,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
 	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\x12\x1f\n" +
 	"\vlast_backup\x18= \x01(\x03R\n" +
-	"lastBackupJ\x04\b(\x10)\"u\n" +
+	"lastBackup\x12/\n" +
+	"\x13largest_shard_bytes\x18\xd2\x01 \x01(\x04R\x11largestShardBytes\x12;\n" +
+	"\x0esplit_obstacle\x18\xd3\x01 \x01(\x0e2\x13.spur.SplitObstacleR\rsplitObstacleJ\x04\b(\x10)\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -4786,7 +4932,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aanswers\x18\x02 \x01(\bR\aanswers\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\bR\x05leads\"\x9d\x01\n" +
+	"\x05leads\x18\x04 \x01(\bR\x05leads\"\xd5\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -4794,13 +4940,22 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion*F\n" +
+	"\aversion\x18< \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
+	"\abusy_us\x18\r \x01(\x04R\x06busyUs*F\n" +
 	"\tPushState\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\r\n" +
 	"\tUNDER_WAY\x10\x01\x12\v\n" +
 	"\aFAILING\x10\x02\x12\x11\n" +
-	"\rLACKS_CONTENT\x10\x032\xad\f\n" +
+	"\rLACKS_CONTENT\x10\x03*n\n" +
+	"\rSplitObstacle\x12\x0f\n" +
+	"\vNO_OBSTACLE\x10\x00\x12\x11\n" +
+	"\rAWAITS_REPAIR\x10\x01\x12\x13\n" +
+	"\x0fAWAITS_REPLICAS\x10\x02\x12\x0f\n" +
+	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
+	"\x0fAWAITS_REQUESTS\x10\x042\xad\f\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -4854,223 +5009,227 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
-	(*RunBytes)(nil),                // 1: spur.RunBytes
-	(*Empty)(nil),                   // 2: spur.Empty
-	(*Credentials)(nil),             // 3: spur.Credentials
-	(*IdentifyRequest)(nil),         // 4: spur.IdentifyRequest
-	(*IdentifyResponse)(nil),        // 5: spur.IdentifyResponse
-	(*TokenOwner)(nil),              // 6: spur.TokenOwner
-	(*BeginRequest)(nil),            // 7: spur.BeginRequest
-	(*BeginResponse)(nil),           // 8: spur.BeginResponse
-	(*Lag)(nil),                     // 9: spur.Lag
-	(*Behind)(nil),                  // 10: spur.Behind
-	(*RepoName)(nil),                // 11: spur.RepoName
-	(*DescribeRequest)(nil),         // 12: spur.DescribeRequest
-	(*DescribeResponse)(nil),        // 13: spur.DescribeResponse
-	(*GetRepoRequest)(nil),          // 14: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),         // 15: spur.GetRepoResponse
-	(*ListReposRequest)(nil),        // 16: spur.ListReposRequest
-	(*ListReposResponse)(nil),       // 17: spur.ListReposResponse
-	(*ListReadableRequest)(nil),     // 18: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),    // 19: spur.ListReadableResponse
-	(*Mirrored)(nil),                // 20: spur.Mirrored
-	(*SyncStatus)(nil),              // 21: spur.SyncStatus
-	(*MirrorStatus)(nil),            // 22: spur.MirrorStatus
-	(*ListSyncsRequest)(nil),        // 23: spur.ListSyncsRequest
-	(*ListSyncsResponse)(nil),       // 24: spur.ListSyncsResponse
-	(*GetTeamRequest)(nil),          // 25: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 26: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 27: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 28: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 29: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 30: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 31: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 32: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 33: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 34: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 35: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 36: spur.PinRequest
-	(*GetMapRequest)(nil),           // 37: spur.GetMapRequest
-	(*Map)(nil),                     // 38: spur.Map
-	(*RepairTreeRequest)(nil),       // 39: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 40: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 41: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 42: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 43: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 44: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 45: spur.AccessPage
-	(*PastWord)(nil),                // 46: spur.PastWord
-	(*FollowRequest)(nil),           // 47: spur.FollowRequest
-	(*Updates)(nil),                 // 48: spur.Updates
-	(*Reports)(nil),                 // 49: spur.Reports
-	(*Feeders)(nil),                 // 50: spur.Feeders
-	(*NodeReport)(nil),              // 51: spur.NodeReport
-	(*ReplicaReport)(nil),           // 52: spur.ReplicaReport
-	(*Assignment)(nil),              // 53: spur.Assignment
-	(*SlicesRequest)(nil),           // 54: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 55: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 56: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 57: spur.PaceRequest
-	(*PaceResponse)(nil),            // 58: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 59: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 60: spur.EtcdMember
-	(*NodeStatus)(nil),              // 61: spur.NodeStatus
-	nil,                             // 62: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 63: spur.ListReposResponse.MirroredEntry
-	nil,                             // 64: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 65: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 66: spur.ReplicaReport.PushesEntry
-	nil,                             // 67: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                 // 68: spur.Cluster
-	(*View)(nil),                    // 69: spur.View
-	(*Repo)(nil),                    // 70: spur.Repo
-	(*BundleRef)(nil),               // 71: spur.BundleRef
-	(*StoreMarker)(nil),             // 72: spur.StoreMarker
-	(*Sync)(nil),                    // 73: spur.Sync
-	(*SetTeam)(nil),                 // 74: spur.SetTeam
-	(*FormerName)(nil),              // 75: spur.FormerName
-	(*AddToken)(nil),                // 76: spur.AddToken
-	(*Node)(nil),                    // 77: spur.Node
-	(*Placement)(nil),               // 78: spur.Placement
-	(*LostPush)(nil),                // 79: spur.LostPush
-	(*Checkpoint)(nil),              // 80: spur.Checkpoint
-	(*Renewal)(nil),                 // 81: spur.Renewal
-	(*CheckpointFile)(nil),          // 82: spur.CheckpointFile
-	(*Update)(nil),                  // 83: spur.Update
-	(*Command)(nil),                 // 84: spur.Command
-	(*Run)(nil),                     // 85: spur.Run
-	(*Result)(nil),                  // 86: spur.Result
-	(*Commit)(nil),                  // 87: spur.Commit
+	(SplitObstacle)(0),              // 1: spur.SplitObstacle
+	(*RunBytes)(nil),                // 2: spur.RunBytes
+	(*Empty)(nil),                   // 3: spur.Empty
+	(*Credentials)(nil),             // 4: spur.Credentials
+	(*IdentifyRequest)(nil),         // 5: spur.IdentifyRequest
+	(*IdentifyResponse)(nil),        // 6: spur.IdentifyResponse
+	(*TokenOwner)(nil),              // 7: spur.TokenOwner
+	(*BeginRequest)(nil),            // 8: spur.BeginRequest
+	(*BeginResponse)(nil),           // 9: spur.BeginResponse
+	(*Lag)(nil),                     // 10: spur.Lag
+	(*Behind)(nil),                  // 11: spur.Behind
+	(*RepoName)(nil),                // 12: spur.RepoName
+	(*DescribeRequest)(nil),         // 13: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 14: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 15: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 16: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 17: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 18: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 19: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 20: spur.ListReadableResponse
+	(*Mirrored)(nil),                // 21: spur.Mirrored
+	(*SyncStatus)(nil),              // 22: spur.SyncStatus
+	(*MirrorStatus)(nil),            // 23: spur.MirrorStatus
+	(*ListSyncsRequest)(nil),        // 24: spur.ListSyncsRequest
+	(*ListSyncsResponse)(nil),       // 25: spur.ListSyncsResponse
+	(*GetTeamRequest)(nil),          // 26: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 27: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 28: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 29: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 30: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 31: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 32: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 33: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 34: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 35: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 36: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 37: spur.PinRequest
+	(*GetMapRequest)(nil),           // 38: spur.GetMapRequest
+	(*Map)(nil),                     // 39: spur.Map
+	(*RepairTreeRequest)(nil),       // 40: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 41: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 42: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 43: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 44: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 45: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 46: spur.AccessPage
+	(*PastWord)(nil),                // 47: spur.PastWord
+	(*FollowRequest)(nil),           // 48: spur.FollowRequest
+	(*Updates)(nil),                 // 49: spur.Updates
+	(*Reports)(nil),                 // 50: spur.Reports
+	(*Feeders)(nil),                 // 51: spur.Feeders
+	(*NodeReport)(nil),              // 52: spur.NodeReport
+	(*ReplicaReport)(nil),           // 53: spur.ReplicaReport
+	(*Assignment)(nil),              // 54: spur.Assignment
+	(*SlicesRequest)(nil),           // 55: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 56: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 57: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 58: spur.PaceRequest
+	(*PaceResponse)(nil),            // 59: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 60: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 61: spur.EtcdMember
+	(*NodeStatus)(nil),              // 62: spur.NodeStatus
+	nil,                             // 63: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 64: spur.ListReposResponse.MirroredEntry
+	nil,                             // 65: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 66: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 67: spur.ReplicaReport.PushesEntry
+	nil,                             // 68: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                 // 69: spur.Cluster
+	(*View)(nil),                    // 70: spur.View
+	(*Repo)(nil),                    // 71: spur.Repo
+	(*BundleRef)(nil),               // 72: spur.BundleRef
+	(*StoreMarker)(nil),             // 73: spur.StoreMarker
+	(*Sync)(nil),                    // 74: spur.Sync
+	(*SetTeam)(nil),                 // 75: spur.SetTeam
+	(*FormerName)(nil),              // 76: spur.FormerName
+	(*AddToken)(nil),                // 77: spur.AddToken
+	(*Node)(nil),                    // 78: spur.Node
+	(*Placement)(nil),               // 79: spur.Placement
+	(*LostPush)(nil),                // 80: spur.LostPush
+	(*Checkpoint)(nil),              // 81: spur.Checkpoint
+	(*Renewal)(nil),                 // 82: spur.Renewal
+	(*CheckpointFile)(nil),          // 83: spur.CheckpointFile
+	(*Update)(nil),                  // 84: spur.Update
+	(*Command)(nil),                 // 85: spur.Command
+	(*Run)(nil),                     // 86: spur.Run
+	(*Result)(nil),                  // 87: spur.Result
+	(*Commit)(nil),                  // 88: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
-	6,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
-	3,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	68, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	69, // 3: spur.BeginResponse.view:type_name -> spur.View
-	9,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
-	9,  // 5: spur.BeginResponse.stale:type_name -> spur.Lag
-	11, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
-	10, // 7: spur.Lag.behind:type_name -> spur.Behind
-	11, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	3,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	68, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	70, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	20, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	71, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	72, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	70, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
-	62, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	63, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	3,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	70, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	64, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	65, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	73, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
-	9,  // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
-	21, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	21, // 25: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	74, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	75, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	76, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	34, // 29: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	68, // 30: spur.Map.cluster:type_name -> spur.Cluster
-	77, // 31: spur.Map.nodes:type_name -> spur.Node
-	78, // 32: spur.Map.placements:type_name -> spur.Placement
-	79, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	80, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	81, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	72, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	82, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	46, // 38: spur.AccessPage.history:type_name -> spur.PastWord
-	83, // 39: spur.Updates.list:type_name -> spur.Update
-	51, // 40: spur.Reports.list:type_name -> spur.NodeReport
-	77, // 41: spur.NodeReport.node:type_name -> spur.Node
-	52, // 42: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	66, // 43: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	79, // 44: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	68, // 45: spur.Assignment.cluster:type_name -> spur.Cluster
-	71, // 46: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	67, // 47: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	68, // 48: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	9,  // 49: spur.ClusterStatus.lag:type_name -> spur.Lag
-	22, // 50: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	61, // 51: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	60, // 52: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	77, // 53: spur.NodeStatus.node:type_name -> spur.Node
-	20, // 54: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	20, // 55: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 56: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	7,  // 57: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	12, // 58: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	14, // 59: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	16, // 60: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	18, // 61: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	25, // 62: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	29, // 63: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	27, // 64: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	23, // 65: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	31, // 66: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	4,  // 67: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	33, // 68: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	37, // 69: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	41, // 70: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	44, // 71: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	47, // 72: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	2,  // 73: spur.Catalog.Health:input_type -> spur.Empty
-	84, // 74: spur.Catalog.Submit:input_type -> spur.Command
-	33, // 75: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	36, // 76: spur.Catalog.Pin:input_type -> spur.PinRequest
-	49, // 77: spur.Catalog.Report:input_type -> spur.Reports
-	2,  // 78: spur.Catalog.Status:input_type -> spur.Empty
-	57, // 79: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	39, // 80: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	40, // 81: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	43, // 82: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	84, // 83: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	36, // 84: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	33, // 85: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	54, // 86: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	85, // 87: spur.Trees.ReadRun:input_type -> spur.Run
-	8,  // 88: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	13, // 89: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	15, // 90: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	17, // 91: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	19, // 92: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	26, // 93: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	30, // 94: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	28, // 95: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	24, // 96: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	32, // 97: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	5,  // 98: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	2,  // 99: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	38, // 100: spur.Catalog.GetMap:output_type -> spur.Map
-	42, // 101: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	45, // 102: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	48, // 103: spur.Catalog.Follow:output_type -> spur.Updates
-	59, // 104: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	86, // 105: spur.Catalog.Submit:output_type -> spur.Result
-	35, // 106: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	2,  // 107: spur.Catalog.Pin:output_type -> spur.Empty
-	50, // 108: spur.Catalog.Report:output_type -> spur.Feeders
-	56, // 109: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	58, // 110: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	87, // 111: spur.Catalog.RepairTree:output_type -> spur.Commit
-	40, // 112: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	2,  // 113: spur.Catalog.FindObject:output_type -> spur.Empty
-	86, // 114: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	2,  // 115: spur.Catalog.RelayPin:output_type -> spur.Empty
-	35, // 116: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	55, // 117: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	1,  // 118: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	88, // [88:119] is the sub-list for method output_type
-	57, // [57:88] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	7,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
+	4,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	69, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	70, // 3: spur.BeginResponse.view:type_name -> spur.View
+	10, // 4: spur.BeginResponse.lag:type_name -> spur.Lag
+	10, // 5: spur.BeginResponse.stale:type_name -> spur.Lag
+	12, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
+	11, // 7: spur.Lag.behind:type_name -> spur.Behind
+	12, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	4,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	69, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	71, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	21, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	72, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	73, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	71, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	63, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	64, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	4,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	71, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	65, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	66, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	74, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	10, // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
+	22, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	22, // 25: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	75, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	76, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	77, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	35, // 29: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	69, // 30: spur.Map.cluster:type_name -> spur.Cluster
+	78, // 31: spur.Map.nodes:type_name -> spur.Node
+	79, // 32: spur.Map.placements:type_name -> spur.Placement
+	80, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	81, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	82, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	73, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	83, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	81, // 38: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	82, // 39: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	47, // 40: spur.AccessPage.history:type_name -> spur.PastWord
+	84, // 41: spur.Updates.list:type_name -> spur.Update
+	52, // 42: spur.Reports.list:type_name -> spur.NodeReport
+	78, // 43: spur.NodeReport.node:type_name -> spur.Node
+	53, // 44: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	67, // 45: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	80, // 46: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	69, // 47: spur.Assignment.cluster:type_name -> spur.Cluster
+	72, // 48: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	68, // 49: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	69, // 50: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	10, // 51: spur.ClusterStatus.lag:type_name -> spur.Lag
+	23, // 52: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	62, // 53: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,  // 54: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	61, // 55: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	78, // 56: spur.NodeStatus.node:type_name -> spur.Node
+	21, // 57: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	21, // 58: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 59: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	8,  // 60: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	13, // 61: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	15, // 62: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	17, // 63: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	19, // 64: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	26, // 65: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	30, // 66: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	28, // 67: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	24, // 68: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	32, // 69: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,  // 70: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	34, // 71: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	38, // 72: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	42, // 73: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	45, // 74: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	48, // 75: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,  // 76: spur.Catalog.Health:input_type -> spur.Empty
+	85, // 77: spur.Catalog.Submit:input_type -> spur.Command
+	34, // 78: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	37, // 79: spur.Catalog.Pin:input_type -> spur.PinRequest
+	50, // 80: spur.Catalog.Report:input_type -> spur.Reports
+	3,  // 81: spur.Catalog.Status:input_type -> spur.Empty
+	58, // 82: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	40, // 83: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	41, // 84: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	44, // 85: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	85, // 86: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	37, // 87: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	34, // 88: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	55, // 89: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	86, // 90: spur.Trees.ReadRun:input_type -> spur.Run
+	9,  // 91: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	14, // 92: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	16, // 93: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	18, // 94: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	20, // 95: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	27, // 96: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	31, // 97: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	29, // 98: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	25, // 99: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	33, // 100: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,  // 101: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,  // 102: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	39, // 103: spur.Catalog.GetMap:output_type -> spur.Map
+	43, // 104: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	46, // 105: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	49, // 106: spur.Catalog.Follow:output_type -> spur.Updates
+	60, // 107: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	87, // 108: spur.Catalog.Submit:output_type -> spur.Result
+	36, // 109: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,  // 110: spur.Catalog.Pin:output_type -> spur.Empty
+	51, // 111: spur.Catalog.Report:output_type -> spur.Feeders
+	57, // 112: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	59, // 113: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	88, // 114: spur.Catalog.RepairTree:output_type -> spur.Commit
+	41, // 115: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,  // 116: spur.Catalog.FindObject:output_type -> spur.Empty
+	87, // 117: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,  // 118: spur.Catalog.RelayPin:output_type -> spur.Empty
+	36, // 119: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	56, // 120: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,  // 121: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	91, // [91:122] is the sub-list for method output_type
+	60, // [60:91] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5088,7 +5247,7 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   3,

@@ -2758,6 +2758,44 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.SplitWaits {
+		i--
+		if m.SplitWaits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.SeedsRenewal != nil {
+		size, err := m.SeedsRenewal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.Seeds) > 0 {
+		for iNdEx := len(m.Seeds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Seeds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.KeptFiles) > 0 {
 		for iNdEx := len(m.KeptFiles) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeptFiles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3368,6 +3406,16 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.BusyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ChargedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargedUs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3736,6 +3784,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitObstacle != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitObstacle))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LargestShardBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestShardBytes))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Mirrors != nil {
 		size, err := m.Mirrors.MarshalToSizedBufferVT(dAtA[:i])
@@ -4211,6 +4273,16 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.BusyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ChargedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargedUs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ServingAlone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServingAlone))
@@ -5299,6 +5371,19 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Seeds) > 0 {
+		for _, e := range m.Seeds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SeedsRenewal != nil {
+		l = m.SeedsRenewal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SplitWaits {
+		n += 3
+	}
 	if m.History != 0 {
 		n += 10
 	}
@@ -5486,6 +5571,12 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ChargedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChargedUs))
+	}
+	if m.BusyUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
 	if len(m.Unrestorable) > 0 {
 		l = 0
@@ -5724,6 +5815,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 		l = m.Mirrors.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LargestShardBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestShardBytes))
+	}
+	if m.SplitObstacle != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SplitObstacle))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5834,6 +5931,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ServingAlone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServingAlone))
+	}
+	if m.ChargedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChargedUs))
+	}
+	if m.BusyUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -12665,6 +12768,96 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Seeds = append(m.Seeds, &Checkpoint{})
+			if err := m.Seeds[len(m.Seeds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeedsRenewal", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SeedsRenewal == nil {
+				m.SeedsRenewal = &Renewal{}
+			}
+			if err := m.SeedsRenewal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SplitWaits = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -13853,6 +14046,44 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargedUs", wireType)
+			}
+			m.ChargedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUs", wireType)
+			}
+			m.BusyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 0 {
 				var v uint32
@@ -15546,6 +15777,44 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestShardBytes", wireType)
+			}
+			m.LargestShardBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestShardBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitObstacle", wireType)
+			}
+			m.SplitObstacle = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitObstacle |= SplitObstacle(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16241,6 +16510,44 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServingAlone |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargedUs", wireType)
+			}
+			m.ChargedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUs", wireType)
+			}
+			m.BusyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,9 @@ type Batch struct {
 	// That object's stamp, or zero. It tells the store from a copy if the marker is lost.
 	ArchivedStamp int64 `protobuf:"varint,175,opt,name=archived_stamp,json=archivedStamp,proto3" json:"archived_stamp,omitempty"`
 	// If set, it takes the place of Meta.store_marker, before the commands.
-	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	// If set: the cluster's are to advance to these, as far as the fold allows. It is applied after the placements.
+	Splits        *Splits `protobuf:"bytes,210,opt,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Batch) GetArchivedStamp() int64 {
 func (x *Batch) GetStoreMarker() *StoreMarker {
 	if x != nil {
 		return x.StoreMarker
+	}
+	return nil
+}
+
+func (x *Batch) GetSplits() *Splits {
+	if x != nil {
+		return x.Splits
 	}
 	return nil
 }
@@ -660,16 +669,20 @@ func (x *LogTail) GetLeader() string {
 	return ""
 }
 
-// Cluster is fixed when the log begins, but for its generation and replicas.
+// Cluster is fixed when the log begins, but for its generation, replicas and splits.
 type Cluster struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shards   uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Replicas uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How many shards it began with. See Cluster.Serving for today's.
+	Shards   uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The id of the latest recovery, or zero. With id it names the history: see Cluster.History.
 	Generation uint64 `protobuf:"fixed64,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A SetShape has been applied, so the flags that began the cluster may be out of date.
-	Resized       bool `protobuf:"varint,5,opt,name=resized,proto3" json:"resized,omitempty"`
+	Resized bool `protobuf:"varint,5,opt,name=resized,proto3" json:"resized,omitempty"`
+	// Absent until a SetShape first asks for more shards.
+	Splits        *Splits `protobuf:"bytes,10,opt,name=splits,proto3" json:"splits,omitempty"`
+	Growth        *Growth `protobuf:"bytes,11,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +752,146 @@ func (x *Cluster) GetResized() bool {
 	return false
 }
 
+func (x *Cluster) GetSplits() *Splits {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+func (x *Cluster) GetGrowth() *Growth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
+}
+
+// Splits counts the shards that have taken each step of a split. They do so in the order of their numbers.
+type Splits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its halves have replicas.
+	Begun uint32 `protobuf:"varint,1,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Searches ask its halves.
+	Switched uint32 `protobuf:"varint,2,opt,name=switched,proto3" json:"switched,omitempty"`
+	// It is gone.
+	Retired       uint32 `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Splits) Reset() {
+	*x = Splits{}
+	mi := &file_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Splits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Splits) ProtoMessage() {}
+
+func (x *Splits) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Splits.ProtoReflect.Descriptor instead.
+func (*Splits) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Splits) GetBegun() uint32 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *Splits) GetSwitched() uint32 {
+	if x != nil {
+		return x.Switched
+	}
+	return 0
+}
+
+func (x *Splits) GetRetired() uint32 {
+	if x != nil {
+		return x.Retired
+	}
+	return 0
+}
+
+// Growth is the latest request for more shards.
+type Growth struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target uint32                 `protobuf:"varint,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The Batch.time_ms of the request, and Splits.retired then. They only serve to show progress.
+	AskedMs       int64  `protobuf:"varint,2,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
+	From          uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Growth) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Growth) GetAskedMs() int64 {
+	if x != nil {
+		return x.AskedMs
+	}
+	return 0
+}
+
+func (x *Growth) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same on each retry, so that a retry finds its own result.
@@ -763,6 +916,7 @@ type Command struct {
 	//	*Command_ReportSync
 	//	*Command_RetireSync
 	//	*Command_SetShape
+	//	*Command_SetSpeeds
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -784,7 +938,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +950,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +963,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetId() []byte {
@@ -988,6 +1142,15 @@ func (x *Command) GetSetShape() *SetShape {
 	return nil
 }
 
+func (x *Command) GetSetSpeeds() *SetSpeeds {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetSpeeds); ok {
+			return x.SetSpeeds
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1113,6 +1276,10 @@ type Command_SetShape struct {
 	SetShape *SetShape `protobuf:"bytes,13,opt,name=set_shape,json=setShape,proto3,oneof"`
 }
 
+type Command_SetSpeeds struct {
+	SetSpeeds *SetSpeeds `protobuf:"bytes,210,opt,name=set_speeds,json=setSpeeds,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1149,6 +1316,8 @@ func (*Command_RetireSync) isCommand_Kind() {}
 
 func (*Command_SetShape) isCommand_Kind() {}
 
+func (*Command_SetSpeeds) isCommand_Kind() {}
+
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1331,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1343,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1356,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Precondition) GetExists() bool {
@@ -1234,7 +1403,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1415,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1428,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1328,7 +1497,7 @@ type AwaitedPush struct {
 
 func (x *AwaitedPush) Reset() {
 	*x = AwaitedPush{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1509,7 @@ func (x *AwaitedPush) String() string {
 func (*AwaitedPush) ProtoMessage() {}
 
 func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1522,7 @@ func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedPush.ProtoReflect.Descriptor instead.
 func (*AwaitedPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AwaitedPush) GetRepo() uint32 {
@@ -1382,7 +1551,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1563,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1576,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1454,7 +1623,7 @@ type SetRepo struct {
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1635,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1648,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetRepo) GetName() string {
@@ -1585,7 +1754,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1766,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1779,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Origin) GetHostId() string {
@@ -1693,7 +1862,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1874,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1887,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -1739,7 +1908,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1920,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1933,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -1799,7 +1968,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1980,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1993,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FormerName) GetName() string {
@@ -1896,7 +2065,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2077,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2090,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetTeam) GetName() string {
@@ -1990,7 +2159,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2171,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2184,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -2068,7 +2237,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2249,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2262,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Roster) GetTeam() string {
@@ -2139,7 +2308,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2320,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2333,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -2207,7 +2376,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2388,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2401,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -2280,7 +2449,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2461,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2474,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -2382,7 +2551,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2563,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2576,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -2461,7 +2630,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2642,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2655,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Accept) GetName() string {
@@ -2621,7 +2790,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2802,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2815,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Commit) GetId() string {
@@ -2712,7 +2881,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2893,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2906,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Run) GetObject() string {
@@ -2817,7 +2986,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2998,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3011,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -2906,7 +3075,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3087,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3100,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -2971,7 +3140,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3152,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3165,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -3049,7 +3218,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3230,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3243,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3119,14 +3288,16 @@ type Checkpoints struct {
 	// In the log's anchor only: the Cluster.History of the log. Earlier releases left it out.
 	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
 	// Files of earlier checkpoints that may have content which a damaged repository lacks. Some may be unreadable.
-	KeptFiles     []*CheckpointFile `protobuf:"bytes,3,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptFiles []*CheckpointFile `protobuf:"bytes,3,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
+	// For a half of a split shard, until its second checkpoint: the floor that its parent had when the split began.
+	InheritedFloor uint64 `protobuf:"varint,10,opt,name=inherited_floor,json=inheritedFloor,proto3" json:"inherited_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3309,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3322,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -3175,6 +3346,13 @@ func (x *Checkpoints) GetKeptFiles() []*CheckpointFile {
 	return nil
 }
 
+func (x *Checkpoints) GetInheritedFloor() uint64 {
+	if x != nil {
+		return x.InheritedFloor
+	}
+	return 0
+}
+
 type CommitCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for the catalog's own checkpoint.
@@ -3194,7 +3372,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3384,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3397,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -3277,7 +3455,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3467,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3480,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -3336,7 +3514,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3526,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3539,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3388,7 +3566,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3578,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3591,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -3461,7 +3639,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3651,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3664,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -3537,7 +3715,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3727,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3740,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -3602,7 +3780,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3792,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3805,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -3677,7 +3855,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3867,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3880,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -3740,17 +3918,18 @@ func (x *Damage) GetFirstLost() uint64 {
 	return 0
 }
 
-// SetShape changes the Cluster. The leader then adds or drops replicas.
+// SetShape changes the Cluster. The leader then adds or drops replicas, and splits shards. Zero means no change.
 type SetShape struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3941,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3954,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -3783,6 +3962,58 @@ func (x *SetShape) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *SetShape) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+// SetSpeeds gives each process its machine's Node.speed, or none if that isn't listed.
+type SetSpeeds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByMachine     map[string]float32     `protobuf:"bytes,1,rep,name=by_machine,json=byMachine,proto3" json:"by_machine,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSpeeds) Reset() {
+	*x = SetSpeeds{}
+	mi := &file_log_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSpeeds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSpeeds) ProtoMessage() {}
+
+func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
+func (*SetSpeeds) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SetSpeeds) GetByMachine() map[string]float32 {
+	if x != nil {
+		return x.ByMachine
+	}
+	return nil
 }
 
 type Drain struct {
@@ -3795,7 +4026,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4038,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4051,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Drain) GetMachine() string {
@@ -3844,15 +4075,22 @@ type Node struct {
 	Machine string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The leader hasn't heard from it lately.
-	Down          bool `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
-	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Down     bool `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
+	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Empty if its operator has named none.
+	Zone string `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Its share of its machine's cores, and of the weight that its operator has given that, if any. See Node.Capacity.
+	Cores  float32 `protobuf:"fixed32,11,opt,name=cores,proto3" json:"cores,omitempty"`
+	Weight float32 `protobuf:"fixed32,12,opt,name=weight,proto3" json:"weight,omitempty"`
+	// If not zero: how quick its cores were measured to be, where the median machine's are 1.
+	Speed         float32 `protobuf:"fixed32,13,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +4102,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4115,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Node) GetName() string {
@@ -3915,6 +4153,34 @@ func (x *Node) GetDraining() bool {
 	return false
 }
 
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Node) GetWeight() float32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Node) GetSpeed() float32 {
+	if x != nil {
+		return x.Speed
+	}
+	return 0
+}
+
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3929,7 +4195,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4207,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4220,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -3998,7 +4264,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4276,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4289,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4081,7 +4347,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4359,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4372,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -4245,7 +4511,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4523,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4536,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -4321,7 +4587,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4599,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4612,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4385,7 +4651,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4663,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4676,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -4462,7 +4728,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4740,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4753,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -4569,7 +4835,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4847,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4860,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -4730,7 +4996,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +5008,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +5021,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -5053,7 +5319,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5331,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5344,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -5211,7 +5477,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5489,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5502,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -5263,7 +5529,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5541,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5554,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -5317,7 +5583,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5595,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5608,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -5377,7 +5643,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5655,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5668,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -5457,7 +5723,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5469,7 +5735,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5482,7 +5748,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Blob) GetId() []byte {
@@ -5504,7 +5770,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\n" +
-	"sync.proto\"\x96\a\n" +
+	"sync.proto\"\xbd\a\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5542,7 +5808,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12&\n" +
 	"\x0earchived_stamp\x18\xaf\x01 \x01(\x03R\rarchivedStamp\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12%\n" +
+	"\x06splits\x18\xd2\x01 \x01(\v2\f.spur.SplitsR\x06splitsB\x0e\n" +
 	"\f_floor_limit\"c\n" +
 	"\vStoreMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
@@ -5576,7 +5843,7 @@ const file_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trecovered\x18\a \x01(\x04R\trecovered\x12#\n" +
 	"\raccepted_loss\x18\b \x01(\bR\facceptedLoss\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\"\x87\x01\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\"\xd3\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
@@ -5584,7 +5851,19 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x06R\n" +
 	"generation\x12\x18\n" +
-	"\aresized\x18\x05 \x01(\bR\aresized\"\xdf\t\n" +
+	"\aresized\x18\x05 \x01(\bR\aresized\x12$\n" +
+	"\x06splits\x18\n" +
+	" \x01(\v2\f.spur.SplitsR\x06splits\x12$\n" +
+	"\x06growth\x18\v \x01(\v2\f.spur.GrowthR\x06growth\"T\n" +
+	"\x06Splits\x12\x14\n" +
+	"\x05begun\x18\x01 \x01(\rR\x05begun\x12\x1a\n" +
+	"\bswitched\x18\x02 \x01(\rR\bswitched\x12\x18\n" +
+	"\aretired\x18\x03 \x01(\rR\aretired\"O\n" +
+	"\x06Growth\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
+	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\x92\n" +
+	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -5610,7 +5889,9 @@ const file_log_proto_rawDesc = "" +
 	"reportSync\x124\n" +
 	"\vretire_sync\x18\x97\x01 \x01(\v2\x10.spur.RetireSyncH\x00R\n" +
 	"retireSync\x12-\n" +
-	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x12'\n" +
+	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x121\n" +
+	"\n" +
+	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -5801,12 +6082,14 @@ const file_log_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x1c\n" +
-	"\tinherited\x18\x05 \x01(\bR\tinherited\"\x82\x01\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"\xab\x01\n" +
 	"\vCheckpoints\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x123\n" +
 	"\n" +
-	"kept_files\x18\x03 \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\"\xd0\x01\n" +
+	"kept_files\x18\x03 \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\x12'\n" +
+	"\x0finherited_floor\x18\n" +
+	" \x01(\x04R\x0einheritedFloor\"\xd0\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +
@@ -5850,18 +6133,30 @@ const file_log_proto_rawDesc = "" +
 	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\x12!\n" +
 	"\fmarked_epoch\x18\x04 \x01(\x04R\vmarkedEpoch\x12\x1d\n" +
 	"\n" +
-	"first_lost\x18\x05 \x01(\x04R\tfirstLost\"&\n" +
+	"first_lost\x18\x05 \x01(\x04R\tfirstLost\">\n" +
 	"\bSetShape\x12\x1a\n" +
-	"\breplicas\x18\x01 \x01(\rR\breplicas\"=\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\"\x88\x01\n" +
+	"\tSetSpeeds\x12=\n" +
+	"\n" +
+	"by_machine\x18\x01 \x03(\v2\x1e.spur.SetSpeeds.ByMachineEntryR\tbyMachine\x1a<\n" +
+	"\x0eByMachineEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xd6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\bR\x04down\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"}\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
+	"\x04zone\x18\n" +
+	" \x01(\tR\x04zone\x12\x14\n" +
+	"\x05cores\x18\v \x01(\x02R\x05cores\x12\x16\n" +
+	"\x06weight\x18\f \x01(\x02R\x06weight\x12\x14\n" +
+	"\x05speed\x18\r \x01(\x02R\x05speed\"}\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
@@ -6033,7 +6328,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -6042,125 +6337,134 @@ var file_log_proto_goTypes = []any{
 	(*WriterEnd)(nil),        // 4: spur.WriterEnd
 	(*LogTail)(nil),          // 5: spur.LogTail
 	(*Cluster)(nil),          // 6: spur.Cluster
-	(*Command)(nil),          // 7: spur.Command
-	(*Precondition)(nil),     // 8: spur.Precondition
-	(*Result)(nil),           // 9: spur.Result
-	(*AwaitedPush)(nil),      // 10: spur.AwaitedPush
-	(*Refusal)(nil),          // 11: spur.Refusal
-	(*SetRepo)(nil),          // 12: spur.SetRepo
-	(*Origin)(nil),           // 13: spur.Origin
-	(*Readers)(nil),          // 14: spur.Readers
-	(*DeleteRepo)(nil),       // 15: spur.DeleteRepo
-	(*FormerName)(nil),       // 16: spur.FormerName
-	(*SetTeam)(nil),          // 17: spur.SetTeam
-	(*DraftTeam)(nil),        // 18: spur.DraftTeam
-	(*Roster)(nil),           // 19: spur.Roster
-	(*RosterDraft)(nil),      // 20: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 21: spur.ChangeTeam
-	(*AddToken)(nil),         // 22: spur.AddToken
-	(*RevokeTokens)(nil),     // 23: spur.RevokeTokens
-	(*Accept)(nil),           // 24: spur.Accept
-	(*Commit)(nil),           // 25: spur.Commit
-	(*Run)(nil),              // 26: spur.Run
-	(*BundleRef)(nil),        // 27: spur.BundleRef
-	(*MoveTree)(nil),         // 28: spur.MoveTree
-	(*Checkpoint)(nil),       // 29: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 30: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 31: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 32: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 33: spur.ReportLostEntry
-	(*ForgetGarbage)(nil),    // 34: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 35: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 36: spur.Renewal
-	(*LostPush)(nil),         // 37: spur.LostPush
-	(*MarkShardRepos)(nil),   // 38: spur.MarkShardRepos
-	(*Damage)(nil),           // 39: spur.Damage
-	(*SetShape)(nil),         // 40: spur.SetShape
-	(*Drain)(nil),            // 41: spur.Drain
-	(*Node)(nil),             // 42: spur.Node
-	(*Placement)(nil),        // 43: spur.Placement
-	(*StandIn)(nil),          // 44: spur.StandIn
-	(*Repo)(nil),             // 45: spur.Repo
-	(*Embargo)(nil),          // 46: spur.Embargo
-	(*ReaderList)(nil),       // 47: spur.ReaderList
-	(*Hold)(nil),             // 48: spur.Hold
-	(*Push)(nil),             // 49: spur.Push
-	(*PushRow)(nil),          // 50: spur.PushRow
-	(*Meta)(nil),             // 51: spur.Meta
-	(*Update)(nil),           // 52: spur.Update
-	(*AccessChange)(nil),     // 53: spur.AccessChange
-	(*ListOwner)(nil),        // 54: spur.ListOwner
-	(*Slice)(nil),            // 55: spur.Slice
-	(*Op)(nil),               // 56: spur.Op
-	(*Blob)(nil),             // 57: spur.Blob
-	(*ReportSync)(nil),       // 58: spur.ReportSync
-	(*RetireSync)(nil),       // 59: spur.RetireSync
+	(*Splits)(nil),           // 7: spur.Splits
+	(*Growth)(nil),           // 8: spur.Growth
+	(*Command)(nil),          // 9: spur.Command
+	(*Precondition)(nil),     // 10: spur.Precondition
+	(*Result)(nil),           // 11: spur.Result
+	(*AwaitedPush)(nil),      // 12: spur.AwaitedPush
+	(*Refusal)(nil),          // 13: spur.Refusal
+	(*SetRepo)(nil),          // 14: spur.SetRepo
+	(*Origin)(nil),           // 15: spur.Origin
+	(*Readers)(nil),          // 16: spur.Readers
+	(*DeleteRepo)(nil),       // 17: spur.DeleteRepo
+	(*FormerName)(nil),       // 18: spur.FormerName
+	(*SetTeam)(nil),          // 19: spur.SetTeam
+	(*DraftTeam)(nil),        // 20: spur.DraftTeam
+	(*Roster)(nil),           // 21: spur.Roster
+	(*RosterDraft)(nil),      // 22: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 23: spur.ChangeTeam
+	(*AddToken)(nil),         // 24: spur.AddToken
+	(*RevokeTokens)(nil),     // 25: spur.RevokeTokens
+	(*Accept)(nil),           // 26: spur.Accept
+	(*Commit)(nil),           // 27: spur.Commit
+	(*Run)(nil),              // 28: spur.Run
+	(*BundleRef)(nil),        // 29: spur.BundleRef
+	(*MoveTree)(nil),         // 30: spur.MoveTree
+	(*Checkpoint)(nil),       // 31: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 32: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 33: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 34: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 35: spur.ReportLostEntry
+	(*ForgetGarbage)(nil),    // 36: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 37: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 38: spur.Renewal
+	(*LostPush)(nil),         // 39: spur.LostPush
+	(*MarkShardRepos)(nil),   // 40: spur.MarkShardRepos
+	(*Damage)(nil),           // 41: spur.Damage
+	(*SetShape)(nil),         // 42: spur.SetShape
+	(*SetSpeeds)(nil),        // 43: spur.SetSpeeds
+	(*Drain)(nil),            // 44: spur.Drain
+	(*Node)(nil),             // 45: spur.Node
+	(*Placement)(nil),        // 46: spur.Placement
+	(*StandIn)(nil),          // 47: spur.StandIn
+	(*Repo)(nil),             // 48: spur.Repo
+	(*Embargo)(nil),          // 49: spur.Embargo
+	(*ReaderList)(nil),       // 50: spur.ReaderList
+	(*Hold)(nil),             // 51: spur.Hold
+	(*Push)(nil),             // 52: spur.Push
+	(*PushRow)(nil),          // 53: spur.PushRow
+	(*Meta)(nil),             // 54: spur.Meta
+	(*Update)(nil),           // 55: spur.Update
+	(*AccessChange)(nil),     // 56: spur.AccessChange
+	(*ListOwner)(nil),        // 57: spur.ListOwner
+	(*Slice)(nil),            // 58: spur.Slice
+	(*Op)(nil),               // 59: spur.Op
+	(*Blob)(nil),             // 60: spur.Blob
+	nil,                      // 61: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 62: spur.ReportSync
+	(*RetireSync)(nil),       // 63: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
-	7,  // 1: spur.Batch.commands:type_name -> spur.Command
-	42, // 2: spur.Batch.nodes:type_name -> spur.Node
-	43, // 3: spur.Batch.placements:type_name -> spur.Placement
+	9,  // 1: spur.Batch.commands:type_name -> spur.Command
+	45, // 2: spur.Batch.nodes:type_name -> spur.Node
+	46, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	37, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	39, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
-	4,  // 7: spur.Generation.superseded:type_name -> spur.WriterEnd
-	6,  // 8: spur.LogTail.cluster:type_name -> spur.Cluster
-	29, // 9: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	12, // 10: spur.Command.set_repo:type_name -> spur.SetRepo
-	15, // 11: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	17, // 12: spur.Command.set_team:type_name -> spur.SetTeam
-	22, // 13: spur.Command.add_token:type_name -> spur.AddToken
-	23, // 14: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	24, // 15: spur.Command.accept:type_name -> spur.Accept
-	28, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
-	32, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	41, // 18: spur.Command.drain:type_name -> spur.Drain
-	21, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
-	18, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
-	35, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	38, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	34, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	33, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	58, // 25: spur.Command.report_sync:type_name -> spur.ReportSync
-	59, // 26: spur.Command.retire_sync:type_name -> spur.RetireSync
-	40, // 27: spur.Command.set_shape:type_name -> spur.SetShape
-	8,  // 28: spur.Command.precondition:type_name -> spur.Precondition
-	11, // 29: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 30: spur.Result.awaited:type_name -> spur.AwaitedPush
-	14, // 31: spur.SetRepo.readers:type_name -> spur.Readers
-	13, // 32: spur.SetRepo.origin:type_name -> spur.Origin
-	13, // 33: spur.FormerName.origin:type_name -> spur.Origin
-	20, // 34: spur.Roster.draft:type_name -> spur.RosterDraft
-	25, // 35: spur.Accept.commit:type_name -> spur.Commit
-	27, // 36: spur.Accept.bundles:type_name -> spur.BundleRef
-	13, // 37: spur.Accept.origin:type_name -> spur.Origin
-	26, // 38: spur.Commit.tree:type_name -> spur.Run
-	26, // 39: spur.MoveTree.tree:type_name -> spur.Run
-	30, // 40: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	29, // 41: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	30, // 42: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	29, // 43: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	44, // 44: spur.Placement.stand_ins:type_name -> spur.StandIn
-	25, // 45: spur.Repo.acknowledged:type_name -> spur.Commit
-	25, // 46: spur.Repo.indexed:type_name -> spur.Commit
-	13, // 47: spur.Repo.origin:type_name -> spur.Origin
-	27, // 48: spur.Push.bundles:type_name -> spur.BundleRef
-	49, // 49: spur.PushRow.push:type_name -> spur.Push
-	25, // 50: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 51: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 52: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 53: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	54, // 54: spur.Update.lists:type_name -> spur.ListOwner
-	53, // 55: spur.Update.access:type_name -> spur.AccessChange
-	49, // 56: spur.Update.accepted:type_name -> spur.Push
-	56, // 57: spur.Slice.ops:type_name -> spur.Op
-	57, // 58: spur.Slice.blobs:type_name -> spur.Blob
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	7,  // 7: spur.Batch.splits:type_name -> spur.Splits
+	4,  // 8: spur.Generation.superseded:type_name -> spur.WriterEnd
+	6,  // 9: spur.LogTail.cluster:type_name -> spur.Cluster
+	31, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	7,  // 11: spur.Cluster.splits:type_name -> spur.Splits
+	8,  // 12: spur.Cluster.growth:type_name -> spur.Growth
+	14, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
+	17, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	19, // 15: spur.Command.set_team:type_name -> spur.SetTeam
+	24, // 16: spur.Command.add_token:type_name -> spur.AddToken
+	25, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	26, // 18: spur.Command.accept:type_name -> spur.Accept
+	30, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
+	34, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	44, // 21: spur.Command.drain:type_name -> spur.Drain
+	23, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
+	20, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
+	37, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	40, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	36, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	35, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	62, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	63, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	42, // 30: spur.Command.set_shape:type_name -> spur.SetShape
+	43, // 31: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	10, // 32: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 33: spur.Result.refusal:type_name -> spur.Refusal
+	12, // 34: spur.Result.awaited:type_name -> spur.AwaitedPush
+	16, // 35: spur.SetRepo.readers:type_name -> spur.Readers
+	15, // 36: spur.SetRepo.origin:type_name -> spur.Origin
+	15, // 37: spur.FormerName.origin:type_name -> spur.Origin
+	22, // 38: spur.Roster.draft:type_name -> spur.RosterDraft
+	27, // 39: spur.Accept.commit:type_name -> spur.Commit
+	29, // 40: spur.Accept.bundles:type_name -> spur.BundleRef
+	15, // 41: spur.Accept.origin:type_name -> spur.Origin
+	28, // 42: spur.Commit.tree:type_name -> spur.Run
+	28, // 43: spur.MoveTree.tree:type_name -> spur.Run
+	32, // 44: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	31, // 45: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	32, // 46: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	31, // 47: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	61, // 48: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	47, // 49: spur.Placement.stand_ins:type_name -> spur.StandIn
+	27, // 50: spur.Repo.acknowledged:type_name -> spur.Commit
+	27, // 51: spur.Repo.indexed:type_name -> spur.Commit
+	15, // 52: spur.Repo.origin:type_name -> spur.Origin
+	29, // 53: spur.Push.bundles:type_name -> spur.BundleRef
+	52, // 54: spur.PushRow.push:type_name -> spur.Push
+	27, // 55: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 56: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 57: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 58: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	57, // 59: spur.Update.lists:type_name -> spur.ListOwner
+	56, // 60: spur.Update.access:type_name -> spur.AccessChange
+	52, // 61: spur.Update.accepted:type_name -> spur.Push
+	59, // 62: spur.Slice.ops:type_name -> spur.Op
+	60, // 63: spur.Slice.blobs:type_name -> spur.Blob
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6170,7 +6474,7 @@ func file_log_proto_init() {
 	}
 	file_sync_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{}
-	file_log_proto_msgTypes[7].OneofWrappers = []any{
+	file_log_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_SetRepo)(nil),
 		(*Command_DeleteRepo)(nil),
 		(*Command_SetTeam)(nil),
@@ -6189,16 +6493,17 @@ func file_log_proto_init() {
 		(*Command_ReportSync)(nil),
 		(*Command_RetireSync)(nil),
 		(*Command_SetShape)(nil),
+		(*Command_SetSpeeds)(nil),
 	}
-	file_log_proto_msgTypes[12].OneofWrappers = []any{}
-	file_log_proto_msgTypes[32].OneofWrappers = []any{}
+	file_log_proto_msgTypes[14].OneofWrappers = []any{}
+	file_log_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

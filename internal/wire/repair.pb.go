@@ -468,6 +468,112 @@ func (x *LentBlob) GetRawSize() uint32 {
 	return 0
 }
 
+type RecentQueriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// As in View.
+	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	// How many to choose, at random.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentQueriesRequest) Reset() {
+	*x = RecentQueriesRequest{}
+	mi := &file_repair_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentQueriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentQueriesRequest) ProtoMessage() {}
+
+func (x *RecentQueriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentQueriesRequest.ProtoReflect.Descriptor instead.
+func (*RecentQueriesRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecentQueriesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RecentQueriesRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *RecentQueriesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type RecentQueriesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Queries       []string               `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentQueriesResponse) Reset() {
+	*x = RecentQueriesResponse{}
+	mi := &file_repair_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentQueriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentQueriesResponse) ProtoMessage() {}
+
+func (x *RecentQueriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentQueriesResponse.ProtoReflect.Descriptor instead.
+func (*RecentQueriesResponse) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecentQueriesResponse) GetQueries() []string {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -500,12 +606,19 @@ const file_repair_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x14\n" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x19\n" +
-	"\braw_size\x18\x04 \x01(\rR\arawSize2\xe3\x01\n" +
+	"\braw_size\x18\x04 \x01(\rR\arawSize\"\\\n" +
+	"\x14RecentQueriesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"1\n" +
+	"\x15RecentQueriesResponse\x12\x18\n" +
+	"\aqueries\x18\x01 \x03(\tR\aqueries2\xad\x02\n" +
 	"\bReplicas\x122\n" +
 	"\tListFiles\x12\x16.spur.ListFilesRequest\x1a\v.spur.Slice0\x01\x12-\n" +
 	"\x04Lend\x12\x11.spur.LendRequest\x1a\x12.spur.LendResponse\x120\n" +
 	"\x05Offer\x12\x12.spur.OfferRequest\x1a\x13.spur.OfferResponse\x12B\n" +
-	"\vAwaitStaged\x12\x18.spur.AwaitStagedRequest\x1a\x19.spur.AwaitStagedResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\vAwaitStaged\x12\x18.spur.AwaitStagedRequest\x1a\x19.spur.AwaitStagedResponse\x12H\n" +
+	"\rRecentQueries\x12\x1a.spur.RecentQueriesRequest\x1a\x1b.spur.RecentQueriesResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -519,35 +632,39 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_repair_proto_goTypes = []any{
-	(*ListFilesRequest)(nil),    // 0: spur.ListFilesRequest
-	(*LendRequest)(nil),         // 1: spur.LendRequest
-	(*LendResponse)(nil),        // 2: spur.LendResponse
-	(*OfferRequest)(nil),        // 3: spur.OfferRequest
-	(*OfferResponse)(nil),       // 4: spur.OfferResponse
-	(*AwaitStagedRequest)(nil),  // 5: spur.AwaitStagedRequest
-	(*AwaitStagedResponse)(nil), // 6: spur.AwaitStagedResponse
-	(*LentBlob)(nil),            // 7: spur.LentBlob
-	(*Node)(nil),                // 8: spur.Node
-	(*Slice)(nil),               // 9: spur.Slice
+	(*ListFilesRequest)(nil),      // 0: spur.ListFilesRequest
+	(*LendRequest)(nil),           // 1: spur.LendRequest
+	(*LendResponse)(nil),          // 2: spur.LendResponse
+	(*OfferRequest)(nil),          // 3: spur.OfferRequest
+	(*OfferResponse)(nil),         // 4: spur.OfferResponse
+	(*AwaitStagedRequest)(nil),    // 5: spur.AwaitStagedRequest
+	(*AwaitStagedResponse)(nil),   // 6: spur.AwaitStagedResponse
+	(*LentBlob)(nil),              // 7: spur.LentBlob
+	(*RecentQueriesRequest)(nil),  // 8: spur.RecentQueriesRequest
+	(*RecentQueriesResponse)(nil), // 9: spur.RecentQueriesResponse
+	(*Node)(nil),                  // 10: spur.Node
+	(*Slice)(nil),                 // 11: spur.Slice
 }
 var file_repair_proto_depIdxs = []int32{
-	7, // 0: spur.LendResponse.blobs:type_name -> spur.LentBlob
-	8, // 1: spur.OfferRequest.lender:type_name -> spur.Node
-	0, // 2: spur.Replicas.ListFiles:input_type -> spur.ListFilesRequest
-	1, // 3: spur.Replicas.Lend:input_type -> spur.LendRequest
-	3, // 4: spur.Replicas.Offer:input_type -> spur.OfferRequest
-	5, // 5: spur.Replicas.AwaitStaged:input_type -> spur.AwaitStagedRequest
-	9, // 6: spur.Replicas.ListFiles:output_type -> spur.Slice
-	2, // 7: spur.Replicas.Lend:output_type -> spur.LendResponse
-	4, // 8: spur.Replicas.Offer:output_type -> spur.OfferResponse
-	6, // 9: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7,  // 0: spur.LendResponse.blobs:type_name -> spur.LentBlob
+	10, // 1: spur.OfferRequest.lender:type_name -> spur.Node
+	0,  // 2: spur.Replicas.ListFiles:input_type -> spur.ListFilesRequest
+	1,  // 3: spur.Replicas.Lend:input_type -> spur.LendRequest
+	3,  // 4: spur.Replicas.Offer:input_type -> spur.OfferRequest
+	5,  // 5: spur.Replicas.AwaitStaged:input_type -> spur.AwaitStagedRequest
+	8,  // 6: spur.Replicas.RecentQueries:input_type -> spur.RecentQueriesRequest
+	11, // 7: spur.Replicas.ListFiles:output_type -> spur.Slice
+	2,  // 8: spur.Replicas.Lend:output_type -> spur.LendResponse
+	4,  // 9: spur.Replicas.Offer:output_type -> spur.OfferResponse
+	6,  // 10: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
+	9,  // 11: spur.Replicas.RecentQueries:output_type -> spur.RecentQueriesResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -562,7 +679,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

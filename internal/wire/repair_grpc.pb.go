@@ -21,10 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replicas_ListFiles_FullMethodName   = "/spur.Replicas/ListFiles"
-	Replicas_Lend_FullMethodName        = "/spur.Replicas/Lend"
-	Replicas_Offer_FullMethodName       = "/spur.Replicas/Offer"
-	Replicas_AwaitStaged_FullMethodName = "/spur.Replicas/AwaitStaged"
+	Replicas_ListFiles_FullMethodName     = "/spur.Replicas/ListFiles"
+	Replicas_Lend_FullMethodName          = "/spur.Replicas/Lend"
+	Replicas_Offer_FullMethodName         = "/spur.Replicas/Offer"
+	Replicas_AwaitStaged_FullMethodName   = "/spur.Replicas/AwaitStaged"
+	Replicas_RecentQueries_FullMethodName = "/spur.Replicas/RecentQueries"
 )
 
 // ReplicasClient is the client API for Replicas service.
@@ -41,6 +42,8 @@ type ReplicasClient interface {
 	Offer(ctx context.Context, in *OfferRequest, opts ...grpc.CallOption) (*OfferResponse, error)
 	// AwaitStaged returns once a replica has staged every push that was accepted by an epoch, except those that the log has given up.
 	AwaitStaged(ctx context.Context, in *AwaitStagedRequest, opts ...grpc.CallOption) (*AwaitStagedResponse, error)
+	// RecentQueries returns some of what the process was lately asked, to warm a new replica. It fails unless its own replica of a shard serves.
+	RecentQueries(ctx context.Context, in *RecentQueriesRequest, opts ...grpc.CallOption) (*RecentQueriesResponse, error)
 }
 
 type replicasClient struct {
@@ -100,6 +103,16 @@ func (c *replicasClient) AwaitStaged(ctx context.Context, in *AwaitStagedRequest
 	return out, nil
 }
 
+func (c *replicasClient) RecentQueries(ctx context.Context, in *RecentQueriesRequest, opts ...grpc.CallOption) (*RecentQueriesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecentQueriesResponse)
+	err := c.cc.Invoke(ctx, Replicas_RecentQueries_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicasServer is the server API for Replicas service.
 // All implementations must embed UnimplementedReplicasServer
 // for forward compatibility.
@@ -114,6 +127,8 @@ type ReplicasServer interface {
 	Offer(context.Context, *OfferRequest) (*OfferResponse, error)
 	// AwaitStaged returns once a replica has staged every push that was accepted by an epoch, except those that the log has given up.
 	AwaitStaged(context.Context, *AwaitStagedRequest) (*AwaitStagedResponse, error)
+	// RecentQueries returns some of what the process was lately asked, to warm a new replica. It fails unless its own replica of a shard serves.
+	RecentQueries(context.Context, *RecentQueriesRequest) (*RecentQueriesResponse, error)
 	mustEmbedUnimplementedReplicasServer()
 }
 
@@ -135,6 +150,9 @@ func (UnimplementedReplicasServer) Offer(context.Context, *OfferRequest) (*Offer
 }
 func (UnimplementedReplicasServer) AwaitStaged(context.Context, *AwaitStagedRequest) (*AwaitStagedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitStaged not implemented")
+}
+func (UnimplementedReplicasServer) RecentQueries(context.Context, *RecentQueriesRequest) (*RecentQueriesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecentQueries not implemented")
 }
 func (UnimplementedReplicasServer) mustEmbedUnimplementedReplicasServer() {}
 func (UnimplementedReplicasServer) testEmbeddedByValue()                  {}
@@ -222,6 +240,24 @@ func _Replicas_AwaitStaged_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replicas_RecentQueries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecentQueriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicasServer).RecentQueries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replicas_RecentQueries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicasServer).RecentQueries(ctx, req.(*RecentQueriesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replicas_ServiceDesc is the grpc.ServiceDesc for Replicas service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +276,10 @@ var Replicas_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitStaged",
 			Handler:    _Replicas_AwaitStaged_Handler,
+		},
+		{
+			MethodName: "RecentQueries",
+			Handler:    _Replicas_RecentQueries_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

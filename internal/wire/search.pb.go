@@ -2501,7 +2501,9 @@ type ExportCursor struct {
 	// Some earlier request gave a location.
 	Found bool `protobuf:"varint,5,opt,name=found,proto3" json:"found,omitempty"`
 	// It shows that a gateway admitted this query, at this epoch and at the time in began.
-	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The cluster's Splits.switched at the first request. The runs are of the shards that served then.
+	Switched      uint32 `protobuf:"varint,10,opt,name=switched,proto3" json:"switched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2576,6 +2578,13 @@ func (x *ExportCursor) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *ExportCursor) GetSwitched() uint32 {
+	if x != nil {
+		return x.Switched
+	}
+	return 0
 }
 
 // ExportPlace is how far an export has got in a run of shards.
@@ -2899,14 +2908,16 @@ const file_search_proto_rawDesc = "" +
 	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
 	"\aclasses\x18Z \x01(\rR\aclasses\x12\x12\n" +
 	"\x04hash\x18x \x01(\x06R\x04hash\x12\x1b\n" +
-	"\tranked_at\x18y \x01(\x04R\brankedAt\"\xc7\x01\n" +
+	"\tranked_at\x18y \x01(\x04R\brankedAt\"\xe3\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
 	"\x06places\x18\x03 \x03(\v2\x11.spur.ExportPlaceR\x06places\x12\x1c\n" +
 	"\toversized\x18\x04 \x01(\rR\toversized\x12\x14\n" +
 	"\x05found\x18\x05 \x01(\bR\x05found\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"u\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1a\n" +
+	"\bswitched\x18\n" +
+	" \x01(\rR\bswitched\"u\n" +
 	"\vExportPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\"\n" +
 	"\x06partly\x18\x02 \x01(\v2\n" +

@@ -67,25 +67,16 @@ func (s Span) List() []uint32 {
 // Overlapping returns those of the span's shards that share a hash with any of some others,
 // which may be of any layout. The result may be the bitmap that it was given.
 func (s Span) Overlapping(others *roaring.Bitmap) *roaring.Bitmap {
-	if s.end == s.roots && s.HasAll(others) {
-		return others // No two roots overlap.
+	isLayout := s.end == s.roots+2*s.first
+	if isLayout && s.HasAll(others) {
+		return others // No two of its shards overlap.
 	}
-	found, roots, end := roaring.New(), uint64(s.roots), uint64(s.end)
-	if s.Len() == 0 {
-		return found
-	}
+	found := roaring.New()
 	for shard := range roaring.Values(others) {
-		for ancestor := shard; ancestor >= s.roots; {
-			ancestor = (ancestor - s.roots) / 2
-			found.Add(ancestor)
-		}
-		// On each level, a shard's descendants have consecutive numbers.
-		for from, to := uint64(shard), uint64(shard)+1; from < end; from, to = roots+2*from, roots+2*to {
-			found.AddRange(from, min(to, end))
+		for relative := range s.Relatives(shard) {
+			found.Add(relative)
 		}
 	}
-	found.RemoveRange(0, uint64(s.first))
-	found.RemoveRange(end, roaring.MaxRange)
 	return found
 }
 
@@ -98,6 +89,16 @@ func Even(shards uint32) Layout { return Layout{Span{roots: shards, end: shards}
 // Halve returns the layout after so many more halvings, each of the lowest shard.
 func (l Layout) Halve(times uint32) Layout {
 	return Layout{Span{roots: l.roots, first: l.first + times, end: l.end + 2*times}}
+}
+
+// WithHalves returns the layout's shards, and the halves of so many of the lowest.
+func (l Layout) WithHalves(shards uint32) Span {
+	return Span{roots: l.roots, first: l.first, end: l.end + 2*shards}
+}
+
+// HasHadAll reports whether each of some shards is of this layout or of an earlier one.
+func (l Layout) HasHadAll(shards *roaring.Bitmap) bool {
+	return shards.IsEmpty() || shards.Maximum() < l.end
 }
 
 // ShardOf returns the shard that holds a blob.

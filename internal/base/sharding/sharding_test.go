@@ -85,3 +85,24 @@ func TestATableNeedNotBeginAtShardZero(t *testing.T) {
 		require.Equal(t, table.At(shard), value)
 	}
 }
+
+func TestRelativesAreTheShardsWhoseRangesShareABlob(t *testing.T) {
+	random, blobs := rand.New(rand.NewPCG(1, 0)), evenBlobs()
+	for range 300 {
+		layout := Even(1 + random.Uint32N(5)).Halve(random.Uint32N(15))
+		span, shard := layout.WithHalves(random.Uint32N(uint32(layout.Len()))), random.Uint32N(60)
+		var want []uint32
+		for other := range span.All() {
+			isShared := func(id blob.ID) bool { return span.RangeOf(shard).Holds(id) && span.RangeOf(other).Holds(id) }
+			if slices.ContainsFunc(blobs, isShared) {
+				want = append(want, other)
+			}
+		}
+		require.ElementsMatch(t, want, slices.Collect(span.Relatives(shard)), "%d in %v", shard, span)
+		for _, id := range blobs {
+			for _, holder := range span.Lineage(layout.ShardOf(id)) {
+				require.True(t, span.RangeOf(holder).Holds(id))
+			}
+		}
+	}
+}
