@@ -82,6 +82,9 @@ type Status struct {
 	Replicas int `json:"replicas"`
 	// Outage means that over half of the machines are down. Their replicas aren't rebuilt unless they are drained.
 	Outage bool `json:"outage"`
+	// Format is the cluster's. Upgrade is nil unless some process knows a later one.
+	Format  int      `json:"format"`
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
 	LastBackup  time.Time `json:"last_backup,omitzero"`
 	BackupStale bool      `json:"backup_stale"`

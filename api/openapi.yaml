@@ -477,6 +477,17 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Turn on a new release's formats, once no process runs the old one
+      security: [{admin: []}]
+      responses:
+        "200":
+          description: The cluster has the newest format that its processes know. While some still run the old release, the answer is 400.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FinishedUpgrade"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/verify:
     post:
       operationId: verify
@@ -1081,6 +1092,8 @@ components:
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
         replicas: {type: integer, description: How many each shard is to have.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
+        format: {type: integer, description: "The cluster's format, which finishing an upgrade raises."}
+        upgrade: {$ref: "#/components/schemas/Upgrade"}
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
         lag: {$ref: "#/components/schemas/Lag"}
@@ -1095,6 +1108,23 @@ components:
           type: array
           description: The hosts that must not be stopped now. Any one other may be.
           items: {$ref: "#/components/schemas/NeededHost"}
+    Upgrade:
+      type: object
+      description: Present while some process runs a release with a later format than the cluster's.
+      properties:
+        format: {type: integer, description: What finishing would raise the cluster's format to.}
+        waiting: {type: array, items: {$ref: "#/components/schemas/Process"}, description: The running processes that aren't known to have such a release.}
+    Process:
+      type: object
+      properties:
+        role: {type: string, enum: [etcd, catalog, gateway, shard]}
+        name: {type: string, description: "A shard process's name, and any other's address."}
+        version: {type: string, description: Empty if it has yet to be heard.}
+    FinishedUpgrade:
+      type: object
+      properties:
+        format: {type: integer}
+        raised: {type: boolean, description: False if there was nothing to finish.}
     EtcdMember:
       type: object
       properties:

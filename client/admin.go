@@ -117,6 +117,11 @@ func (c *Client) Resize(ctx context.Context, shape api.Shape) error {
 	return do[api.Shape](ctx, c, request{method: http.MethodPatch, path: "cluster", once: true}, shape)
 }
 
+// FinishUpgrade turns on a new release's formats. It fails while some process runs the old release.
+func (c *Client) FinishUpgrade(ctx context.Context) (*api.FinishedUpgrade, error) {
+	return call[api.FinishedUpgrade](ctx, c, request{method: http.MethodPost, path: "upgrade/finish"}, nil)
+}
+
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
 	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)

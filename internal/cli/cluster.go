@@ -75,6 +75,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.DamagedRepos > 0 {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
 	}
+	if s.Upgrade != nil {
+		table.row("upgrade", s.Upgrade.String())
+	}
 	if s.Reindexing {
 		table.row("upgrade", "indexing definitions, "+humanize.Bytes(uint64(s.ReindexBytes))+" to go; results are fully ranked once that is done")
 	}

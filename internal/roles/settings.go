@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
@@ -68,8 +69,12 @@ func loadSettings(dir string) (*settings, error) {
 		return nil, err
 	}
 	last := &settings{}
-	if json.Unmarshal(text, last) != nil || last.Format != settingsFormat {
-		return nil, fmt.Errorf("%s is damaged, or from a newer spur; remove it, and give the flags of the first run", path)
+	err = json.Unmarshal(text, last)
+	if last.Format > settingsFormat {
+		return nil, release.TooNew(path, last.Format, settingsFormat)
+	}
+	if err != nil || last.Format != settingsFormat {
+		return nil, fmt.Errorf("%s is damaged; remove it, and give the flags of the first run", path)
 	}
 	return last, nil
 }

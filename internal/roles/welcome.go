@@ -63,6 +63,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 	if err := u.awaitReady(ctx, cluster.URL, start); err != nil {
 		return err
 	}
+	go finishUpgrade(ctx, admin)
 	printLink := func() { u.printLink(cluster) }
 	if len(u.paths) == 0 {
 		gitpush.ForgetStopped(ctx, admin)
@@ -71,6 +72,15 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		return nil
 	}
 	return gitpush.Follow(ctx, gitpush.FollowConfig{Client: admin, Paths: u.paths, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink})
+}
+
+// finishUpgrade spares the user of `spur up` that step, since all of its processes run one binary.
+func finishUpgrade(ctx context.Context, admin *client.Client) {
+	for ok := true; ok; ok = wait.Sleep(ctx, time.Second) {
+		if _, err := admin.FinishUpgrade(ctx); err == nil {
+			return
+		}
+	}
 }
 
 func (u *up) printLink(cluster local.Cluster) {

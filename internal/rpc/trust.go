@@ -114,7 +114,7 @@ func issue(authority *x509.Certificate, signer ed25519.PrivateKey) (tls.Certific
 		return tls.Certificate{}, err
 	}
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: []string{protocol}},
+		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: protocols()},
 		DNSNames:    []string{ServerName},
 		NotBefore:   notBefore,
 		NotAfter:    notAfter,

@@ -26,7 +26,7 @@ func (c *Checkpoint) FileIDs() (ids []string) {
 // Since returns c as it is committed: of a file that it shares with its parent, it has only the name.
 func (c *Checkpoint) Since(parent *Checkpoint) *Checkpoint {
 	inherited := parent.filesByName()
-	short := &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch}
+	short := &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch, Format: c.Format}
 	for _, file := range c.Files {
 		if id := file.ID(); id != "" && id == inherited[file.Name].ID() {
 			file = &CheckpointFile{Name: file.Name, Inherited: true}
@@ -39,7 +39,7 @@ func (c *Checkpoint) Since(parent *Checkpoint) *Checkpoint {
 // Whole undoes Since. ok is false if the parent lacks a file.
 func (c *Checkpoint) Whole(parent *Checkpoint) (whole *Checkpoint, ok bool) {
 	inherited := parent.filesByName()
-	whole = &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch, LastRepo: c.LastRepo}
+	whole = &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch, LastRepo: c.LastRepo, Format: c.Format}
 	for _, file := range c.Files {
 		if file.Inherited {
 			file = inherited[file.Name]

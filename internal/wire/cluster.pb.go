@@ -590,7 +590,9 @@ type BeginResponse struct {
 	// How many such repositories there are.
 	DamagedRepos uint64 `protobuf:"varint,140,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
 	// Set for a token that can only push. It may begin nothing but an empty query.
-	PushOwners    []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
+	PushOwners []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
+	// The cluster's format.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *BeginResponse) GetPushOwners() []string {
 		return x.PushOwners
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type Lag struct {
@@ -2904,7 +2913,9 @@ type GetCheckpointsResponse struct {
 	Seeds        []*Checkpoint `protobuf:"bytes,30,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	SeedsRenewal *Renewal      `protobuf:"bytes,31,opt,name=seeds_renewal,json=seedsRenewal,proto3" json:"seeds_renewal,omitempty"`
 	// The shard's parent can't retire until it has taken more checkpoints.
-	SplitWaits    bool `protobuf:"varint,32,opt,name=split_waits,json=splitWaits,proto3" json:"split_waits,omitempty"`
+	SplitWaits bool `protobuf:"varint,32,opt,name=split_waits,json=splitWaits,proto3" json:"split_waits,omitempty"`
+	// The cluster's format.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3070,6 +3081,13 @@ func (x *GetCheckpointsResponse) GetSplitWaits() bool {
 		return x.SplitWaits
 	}
 	return false
+}
+
+func (x *GetCheckpointsResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type ObjectName struct {
@@ -3411,7 +3429,9 @@ type Reports struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*NodeReport          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// The address of the gateway that passes them on. A shard process that only asks for the feeders gives none.
-	Feeder        string `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Feeder string `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// That gateway's.
+	Release       *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3458,6 +3478,13 @@ func (x *Reports) GetFeeder() string {
 		return x.Feeder
 	}
 	return ""
+}
+
+func (x *Reports) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
 }
 
 // Feeders lists the gateways that the leader has lately heard from, sorted.
@@ -3526,8 +3553,10 @@ type NodeReport struct {
 	// The free space on its disk, unless that couldn't be read.
 	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
-	ChargedUs     uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
-	BusyUs        uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
+	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	// As in Release.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3614,6 +3643,13 @@ func (x *NodeReport) GetChargedUs() uint64 {
 func (x *NodeReport) GetBusyUs() uint64 {
 	if x != nil {
 		return x.BusyUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -3971,6 +4007,10 @@ type ClusterStatus struct {
 	LargestShardBytes uint64 `protobuf:"varint,210,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
 	// What keeps the next step of a split from being taken, if it isn't only time.
 	SplitObstacle SplitObstacle `protobuf:"varint,211,opt,name=split_obstacle,json=splitObstacle,proto3,enum=spur.SplitObstacle" json:"split_obstacle,omitempty"`
+	// The cluster's format.
+	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	// The gateways that the leader hears, by address.
+	Gateways      map[string]*Release `protobuf:"bytes,201,rep,name=gateways,proto3" json:"gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4194,6 +4234,20 @@ func (x *ClusterStatus) GetSplitObstacle() SplitObstacle {
 	return SplitObstacle_NO_OBSTACLE
 }
 
+func (x *ClusterStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGateways() map[string]*Release {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 type PaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the caller's latest writes took, beyond what their sizes explain.
@@ -4324,6 +4378,7 @@ type CatalogHealth struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	CaughtUp      bool                   `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	Etcd          []*EtcdMember          `protobuf:"bytes,3,rep,name=etcd,proto3" json:"etcd,omitempty"`
+	Release       *Release               `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4379,13 +4434,22 @@ func (x *CatalogHealth) GetEtcd() []*EtcdMember {
 	return nil
 }
 
+func (x *CatalogHealth) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
 // See log.Member.
 type EtcdMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Answers       bool                   `protobuf:"varint,2,opt,name=answers,proto3" json:"answers,omitempty"`
-	HasLeader     bool                   `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	Leads         bool                   `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Answers   bool                   `protobuf:"varint,2,opt,name=answers,proto3" json:"answers,omitempty"`
+	HasLeader bool                   `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	Leads     bool                   `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	// Absent unless it is `spur etcd`, and answers.
+	Release       *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4448,6 +4512,13 @@ func (x *EtcdMember) GetLeads() bool {
 	return false
 }
 
+func (x *EtcdMember) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -4458,8 +4529,10 @@ type NodeStatus struct {
 	// Empty if this leader has had no report from it.
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// As in its last NodeReport.
-	ChargedUs     uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
-	BusyUs        uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
+	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	// As in its report, or zero.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4543,6 +4616,13 @@ func (x *NodeStatus) GetBusyUs() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -4577,7 +4657,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
-	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xc6\x04\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xdf\x04\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -4601,7 +4681,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x14 \x03(\tR\adamaged\x12$\n" +
 	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
-	"pushOwners\"W\n" +
+	"pushOwners\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +
@@ -4778,7 +4859,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12!\n" +
 	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x9e\x05\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xb7\x05\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -4803,7 +4884,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05seeds\x18\x1e \x03(\v2\x10.spur.CheckpointR\x05seeds\x122\n" +
 	"\rseeds_renewal\x18\x1f \x01(\v2\r.spur.RenewalR\fseedsRenewal\x12\x1f\n" +
 	"\vsplit_waits\x18  \x01(\bR\n" +
-	"splitWaits\" \n" +
+	"splitWaits\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
@@ -4825,14 +4907,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"+\n" +
 	"\aUpdates\x12 \n" +
-	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"G\n" +
+	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"q\n" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
-	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"H\n" +
+	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12(\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"H\n" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xa0\x02\n" +
+	"standingIn\"\xb9\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -4845,7 +4928,8 @@ const file_cluster_proto_rawDesc = "" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
-	"\abusy_us\x18\r \x01(\x04R\x06busyUsB\r\n" +
+	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
 	"\v_free_bytes\"\xe5\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -4880,7 +4964,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xaa\a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcf\b\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -4913,7 +4997,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\vlast_backup\x18= \x01(\x03R\n" +
 	"lastBackup\x12/\n" +
 	"\x13largest_shard_bytes\x18\xd2\x01 \x01(\x04R\x11largestShardBytes\x12;\n" +
-	"\x0esplit_obstacle\x18\xd3\x01 \x01(\x0e2\x13.spur.SplitObstacleR\rsplitObstacleJ\x04\b(\x10)\"u\n" +
+	"\x0esplit_obstacle\x18\xd3\x01 \x01(\x0e2\x13.spur.SplitObstacleR\rsplitObstacle\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12>\n" +
+	"\bgateways\x18\xc9\x01 \x03(\v2!.spur.ClusterStatus.GatewaysEntryR\bgateways\x1aJ\n" +
+	"\rGatewaysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
+	"\x05value\x18\x02 \x01(\v2\r.spur.ReleaseR\x05value:\x028\x01J\x04\b(\x10)\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -4921,18 +5010,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"A\n" +
 	"\fPaceResponse\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"l\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\x96\x01\n" +
 	"\rCatalogHealth\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12$\n" +
-	"\x04etcd\x18\x03 \x03(\v2\x10.spur.EtcdMemberR\x04etcd\"u\n" +
+	"\x04etcd\x18\x03 \x03(\v2\x10.spur.EtcdMemberR\x04etcd\x12(\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x9f\x01\n" +
 	"\n" +
 	"EtcdMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aanswers\x18\x02 \x01(\bR\aanswers\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\bR\x05leads\"\xd5\x01\n" +
+	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xee\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -4943,7 +5034,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
-	"\abusy_us\x18\r \x01(\x04R\x06busyUs*F\n" +
+	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format*F\n" +
 	"\tPushState\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\r\n" +
@@ -5010,7 +5102,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5081,155 +5173,162 @@ var file_cluster_proto_goTypes = []any{
 	nil,                             // 66: spur.ListReadableResponse.MirroredEntry
 	nil,                             // 67: spur.ReplicaReport.PushesEntry
 	nil,                             // 68: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                 // 69: spur.Cluster
-	(*View)(nil),                    // 70: spur.View
-	(*Repo)(nil),                    // 71: spur.Repo
-	(*BundleRef)(nil),               // 72: spur.BundleRef
-	(*StoreMarker)(nil),             // 73: spur.StoreMarker
-	(*Sync)(nil),                    // 74: spur.Sync
-	(*SetTeam)(nil),                 // 75: spur.SetTeam
-	(*FormerName)(nil),              // 76: spur.FormerName
-	(*AddToken)(nil),                // 77: spur.AddToken
-	(*Node)(nil),                    // 78: spur.Node
-	(*Placement)(nil),               // 79: spur.Placement
-	(*LostPush)(nil),                // 80: spur.LostPush
-	(*Checkpoint)(nil),              // 81: spur.Checkpoint
-	(*Renewal)(nil),                 // 82: spur.Renewal
-	(*CheckpointFile)(nil),          // 83: spur.CheckpointFile
-	(*Update)(nil),                  // 84: spur.Update
-	(*Command)(nil),                 // 85: spur.Command
-	(*Run)(nil),                     // 86: spur.Run
-	(*Result)(nil),                  // 87: spur.Result
-	(*Commit)(nil),                  // 88: spur.Commit
+	nil,                             // 69: spur.ClusterStatus.GatewaysEntry
+	(*Cluster)(nil),                 // 70: spur.Cluster
+	(*View)(nil),                    // 71: spur.View
+	(*Repo)(nil),                    // 72: spur.Repo
+	(*BundleRef)(nil),               // 73: spur.BundleRef
+	(*StoreMarker)(nil),             // 74: spur.StoreMarker
+	(*Sync)(nil),                    // 75: spur.Sync
+	(*SetTeam)(nil),                 // 76: spur.SetTeam
+	(*FormerName)(nil),              // 77: spur.FormerName
+	(*AddToken)(nil),                // 78: spur.AddToken
+	(*Node)(nil),                    // 79: spur.Node
+	(*Placement)(nil),               // 80: spur.Placement
+	(*LostPush)(nil),                // 81: spur.LostPush
+	(*Checkpoint)(nil),              // 82: spur.Checkpoint
+	(*Renewal)(nil),                 // 83: spur.Renewal
+	(*CheckpointFile)(nil),          // 84: spur.CheckpointFile
+	(*Update)(nil),                  // 85: spur.Update
+	(*Release)(nil),                 // 86: spur.Release
+	(*Command)(nil),                 // 87: spur.Command
+	(*Run)(nil),                     // 88: spur.Run
+	(*Result)(nil),                  // 89: spur.Result
+	(*Commit)(nil),                  // 90: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	69, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	70, // 3: spur.BeginResponse.view:type_name -> spur.View
+	70, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	71, // 3: spur.BeginResponse.view:type_name -> spur.View
 	10, // 4: spur.BeginResponse.lag:type_name -> spur.Lag
 	10, // 5: spur.BeginResponse.stale:type_name -> spur.Lag
 	12, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
 	11, // 7: spur.Lag.behind:type_name -> spur.Behind
 	12, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	4,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	69, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	71, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	70, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	72, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	21, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	72, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	73, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	71, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	73, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	74, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	72, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
 	63, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	64, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	4,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	71, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	72, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
 	65, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
 	66, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	74, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	75, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
 	10, // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
 	22, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	22, // 25: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	75, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	76, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	77, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	76, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	77, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	78, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	35, // 29: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	69, // 30: spur.Map.cluster:type_name -> spur.Cluster
-	78, // 31: spur.Map.nodes:type_name -> spur.Node
-	79, // 32: spur.Map.placements:type_name -> spur.Placement
-	80, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	81, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	82, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	73, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	83, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	81, // 38: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	82, // 39: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	70, // 30: spur.Map.cluster:type_name -> spur.Cluster
+	79, // 31: spur.Map.nodes:type_name -> spur.Node
+	80, // 32: spur.Map.placements:type_name -> spur.Placement
+	81, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	82, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	83, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	74, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	84, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	82, // 38: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	83, // 39: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
 	47, // 40: spur.AccessPage.history:type_name -> spur.PastWord
-	84, // 41: spur.Updates.list:type_name -> spur.Update
+	85, // 41: spur.Updates.list:type_name -> spur.Update
 	52, // 42: spur.Reports.list:type_name -> spur.NodeReport
-	78, // 43: spur.NodeReport.node:type_name -> spur.Node
-	53, // 44: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	67, // 45: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	80, // 46: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	69, // 47: spur.Assignment.cluster:type_name -> spur.Cluster
-	72, // 48: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	68, // 49: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	69, // 50: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	10, // 51: spur.ClusterStatus.lag:type_name -> spur.Lag
-	23, // 52: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	62, // 53: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,  // 54: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	61, // 55: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	78, // 56: spur.NodeStatus.node:type_name -> spur.Node
-	21, // 57: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	21, // 58: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 59: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	8,  // 60: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	13, // 61: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	15, // 62: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	17, // 63: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	19, // 64: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	26, // 65: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	30, // 66: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	28, // 67: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	24, // 68: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	32, // 69: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,  // 70: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	34, // 71: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	38, // 72: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	42, // 73: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	45, // 74: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	48, // 75: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,  // 76: spur.Catalog.Health:input_type -> spur.Empty
-	85, // 77: spur.Catalog.Submit:input_type -> spur.Command
-	34, // 78: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	37, // 79: spur.Catalog.Pin:input_type -> spur.PinRequest
-	50, // 80: spur.Catalog.Report:input_type -> spur.Reports
-	3,  // 81: spur.Catalog.Status:input_type -> spur.Empty
-	58, // 82: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	40, // 83: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	41, // 84: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	44, // 85: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	85, // 86: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	37, // 87: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	34, // 88: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	55, // 89: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	86, // 90: spur.Trees.ReadRun:input_type -> spur.Run
-	9,  // 91: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	14, // 92: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	16, // 93: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	18, // 94: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	20, // 95: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	27, // 96: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	31, // 97: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	29, // 98: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	25, // 99: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	33, // 100: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,  // 101: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,  // 102: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	39, // 103: spur.Catalog.GetMap:output_type -> spur.Map
-	43, // 104: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	46, // 105: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	49, // 106: spur.Catalog.Follow:output_type -> spur.Updates
-	60, // 107: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	87, // 108: spur.Catalog.Submit:output_type -> spur.Result
-	36, // 109: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,  // 110: spur.Catalog.Pin:output_type -> spur.Empty
-	51, // 111: spur.Catalog.Report:output_type -> spur.Feeders
-	57, // 112: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	59, // 113: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	88, // 114: spur.Catalog.RepairTree:output_type -> spur.Commit
-	41, // 115: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,  // 116: spur.Catalog.FindObject:output_type -> spur.Empty
-	87, // 117: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,  // 118: spur.Catalog.RelayPin:output_type -> spur.Empty
-	36, // 119: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	56, // 120: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,  // 121: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	91, // [91:122] is the sub-list for method output_type
-	60, // [60:91] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	86, // 43: spur.Reports.release:type_name -> spur.Release
+	79, // 44: spur.NodeReport.node:type_name -> spur.Node
+	53, // 45: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	67, // 46: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	81, // 47: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	70, // 48: spur.Assignment.cluster:type_name -> spur.Cluster
+	73, // 49: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	68, // 50: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	70, // 51: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	10, // 52: spur.ClusterStatus.lag:type_name -> spur.Lag
+	23, // 53: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	62, // 54: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,  // 55: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	69, // 56: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	61, // 57: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	86, // 58: spur.CatalogHealth.release:type_name -> spur.Release
+	86, // 59: spur.EtcdMember.release:type_name -> spur.Release
+	79, // 60: spur.NodeStatus.node:type_name -> spur.Node
+	21, // 61: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	21, // 62: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 63: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	86, // 64: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,  // 65: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	13, // 66: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	15, // 67: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	17, // 68: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	19, // 69: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	26, // 70: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	30, // 71: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	28, // 72: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	24, // 73: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	32, // 74: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,  // 75: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	34, // 76: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	38, // 77: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	42, // 78: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	45, // 79: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	48, // 80: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,  // 81: spur.Catalog.Health:input_type -> spur.Empty
+	87, // 82: spur.Catalog.Submit:input_type -> spur.Command
+	34, // 83: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	37, // 84: spur.Catalog.Pin:input_type -> spur.PinRequest
+	50, // 85: spur.Catalog.Report:input_type -> spur.Reports
+	3,  // 86: spur.Catalog.Status:input_type -> spur.Empty
+	58, // 87: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	40, // 88: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	41, // 89: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	44, // 90: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	87, // 91: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	37, // 92: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	34, // 93: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	55, // 94: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	88, // 95: spur.Trees.ReadRun:input_type -> spur.Run
+	9,  // 96: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	14, // 97: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	16, // 98: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	18, // 99: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	20, // 100: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	27, // 101: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	31, // 102: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	29, // 103: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	25, // 104: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	33, // 105: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,  // 106: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,  // 107: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	39, // 108: spur.Catalog.GetMap:output_type -> spur.Map
+	43, // 109: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	46, // 110: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	49, // 111: spur.Catalog.Follow:output_type -> spur.Updates
+	60, // 112: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	89, // 113: spur.Catalog.Submit:output_type -> spur.Result
+	36, // 114: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,  // 115: spur.Catalog.Pin:output_type -> spur.Empty
+	51, // 116: spur.Catalog.Report:output_type -> spur.Feeders
+	57, // 117: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	59, // 118: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	90, // 119: spur.Catalog.RepairTree:output_type -> spur.Commit
+	41, // 120: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,  // 121: spur.Catalog.FindObject:output_type -> spur.Empty
+	89, // 122: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,  // 123: spur.Catalog.RelayPin:output_type -> spur.Empty
+	36, // 124: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	56, // 125: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,  // 126: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	96, // [96:127] is the sub-list for method output_type
+	65, // [65:96] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5248,7 +5347,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -72,7 +72,9 @@ type Batch struct {
 	// If set, it takes the place of Meta.store_marker, before the commands.
 	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// If set: the cluster's are to advance to these, as far as the fold allows. It is applied after the placements.
-	Splits        *Splits `protobuf:"bytes,210,opt,name=splits,proto3" json:"splits,omitempty"`
+	Splits *Splits `protobuf:"bytes,210,opt,name=splits,proto3" json:"splits,omitempty"`
+	// Its writer is stopping, so another catalog takes the lead at once.
+	Resigns       bool `protobuf:"varint,200,opt,name=resigns,proto3" json:"resigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Batch) GetSplits() *Splits {
 		return x.Splits
 	}
 	return nil
+}
+
+func (x *Batch) GetResigns() bool {
+	if x != nil {
+		return x.Resigns
+	}
+	return false
 }
 
 // StoreMarker names objects that only the cluster's own store has: see docs/formats/archive.md.
@@ -915,6 +924,7 @@ type Command struct {
 	//	*Command_ReportLostEntry
 	//	*Command_ReportSync
 	//	*Command_RetireSync
+	//	*Command_FinishUpgrade
 	//	*Command_SetShape
 	//	*Command_SetSpeeds
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
@@ -1133,6 +1143,15 @@ func (x *Command) GetRetireSync() *RetireSync {
 	return nil
 }
 
+func (x *Command) GetFinishUpgrade() *FinishUpgrade {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetShape() *SetShape {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetShape); ok {
@@ -1272,6 +1291,10 @@ type Command_RetireSync struct {
 	RetireSync *RetireSync `protobuf:"bytes,151,opt,name=retire_sync,json=retireSync,proto3,oneof"`
 }
 
+type Command_FinishUpgrade struct {
+	FinishUpgrade *FinishUpgrade `protobuf:"bytes,200,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 type Command_SetShape struct {
 	SetShape *SetShape `protobuf:"bytes,13,opt,name=set_shape,json=setShape,proto3,oneof"`
 }
@@ -1313,6 +1336,8 @@ func (*Command_ReportLostEntry) isCommand_Kind() {}
 func (*Command_ReportSync) isCommand_Kind() {}
 
 func (*Command_RetireSync) isCommand_Kind() {}
+
+func (*Command_FinishUpgrade) isCommand_Kind() {}
 
 func (*Command_SetShape) isCommand_Kind() {}
 
@@ -3133,7 +3158,9 @@ type Checkpoint struct {
 	Epoch  uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Files  []*CheckpointFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
 	// For a shard, if not zero: no repository with a higher id has files in it. The catalog sets it.
-	LastRepo      uint32 `protobuf:"varint,20,opt,name=last_repo,json=lastRepo,proto3" json:"last_repo,omitempty"`
+	LastRepo uint32 `protobuf:"varint,20,opt,name=last_repo,json=lastRepo,proto3" json:"last_repo,omitempty"`
+	// For a shard: its writer's release.ShardFormat, or zero before format 5.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3199,6 +3226,13 @@ func (x *Checkpoint) GetFiles() []*CheckpointFile {
 func (x *Checkpoint) GetLastRepo() uint32 {
 	if x != nil {
 		return x.LastRepo
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -4989,7 +5023,9 @@ type Meta struct {
 	// The Batch.time_ms of the first entry of format 4. The time of the log is this plus age_us.
 	BeganMs int64 `protobuf:"varint,111,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// As in the newest Batch that had one.
-	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	// As Batch.resigns in the newest Batch.
+	Resigned      bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5283,6 +5319,13 @@ func (x *Meta) GetStoreMarker() *StoreMarker {
 	return nil
 }
 
+func (x *Meta) GetResigned() bool {
+	if x != nil {
+		return x.Resigned
+	}
+	return false
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5312,7 +5355,9 @@ type Update struct {
 	// The id of the leader that wrote the entry, or zero before format 4.
 	Writer uint64 `protobuf:"fixed64,141,opt,name=writer,proto3" json:"writer,omitempty"`
 	// The Cluster.History of the log that it was read from. The catalog doesn't store it.
-	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	// The cluster's format when it was read. The catalog doesn't store it.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5462,6 +5507,13 @@ func (x *Update) GetWriter() uint64 {
 func (x *Update) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Update) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -5765,12 +5817,111 @@ func (x *Blob) GetContent() []byte {
 	return nil
 }
 
+// FinishUpgrade has the leader write its entry, and so all later ones, in a format. The fold itself does nothing with it.
+type FinishUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgrade) Reset() {
+	*x = FinishUpgrade{}
+	mi := &file_log_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgrade) ProtoMessage() {}
+
+func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
+func (*FinishUpgrade) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *FinishUpgrade) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+// Release describes the binary of a process.
+type Release struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The newest format of a cluster that it knows.
+	Format        uint32 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_log_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Release) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Release) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\n" +
-	"sync.proto\"\xbd\a\n" +
+	"sync.proto\"\xd8\a\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -5809,7 +5960,8 @@ const file_log_proto_rawDesc = "" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12&\n" +
 	"\x0earchived_stamp\x18\xaf\x01 \x01(\x03R\rarchivedStamp\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12%\n" +
-	"\x06splits\x18\xd2\x01 \x01(\v2\f.spur.SplitsR\x06splitsB\x0e\n" +
+	"\x06splits\x18\xd2\x01 \x01(\v2\f.spur.SplitsR\x06splits\x12\x19\n" +
+	"\aresigns\x18\xc8\x01 \x01(\bR\aresignsB\x0e\n" +
 	"\f_floor_limit\"c\n" +
 	"\vStoreMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
@@ -5862,7 +6014,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\x92\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xd1\n" +
 	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
@@ -5888,7 +6040,8 @@ const file_log_proto_rawDesc = "" +
 	"\vreport_sync\x18\x96\x01 \x01(\v2\x10.spur.ReportSyncH\x00R\n" +
 	"reportSync\x124\n" +
 	"\vretire_sync\x18\x97\x01 \x01(\v2\x10.spur.RetireSyncH\x00R\n" +
-	"retireSync\x12-\n" +
+	"retireSync\x12=\n" +
+	"\x0efinish_upgrade\x18\xc8\x01 \x01(\v2\x13.spur.FinishUpgradeH\x00R\rfinishUpgrade\x12-\n" +
 	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x121\n" +
 	"\n" +
 	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x12'\n" +
@@ -6069,14 +6222,15 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
 	"pushNumber\x12\x1d\n" +
-	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\"\x93\x01\n" +
+	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\"\xac\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12*\n" +
 	"\x05files\x18\x04 \x03(\v2\x14.spur.CheckpointFileR\x05files\x12\x1b\n" +
-	"\tlast_repo\x18\x14 \x01(\rR\blastRepo\"\x88\x01\n" +
+	"\tlast_repo\x18\x14 \x01(\rR\blastRepo\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"\x88\x01\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -6227,7 +6381,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd1\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xee\t\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -6272,7 +6426,8 @@ const file_log_proto_rawDesc = "" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xfa\x03\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
+	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -6292,7 +6447,8 @@ const file_log_proto_rawDesc = "" +
 	"\bunstored\x18\xa0\x01 \x01(\bR\bunstored\x12\x19\n" +
 	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x17\n" +
 	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory\"6\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"6\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\"5\n" +
@@ -6314,7 +6470,12 @@ const file_log_proto_rawDesc = "" +
 	"attributes\"0\n" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontentB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\acontent\x18\x02 \x01(\fR\acontent\"'\n" +
+	"\rFinishUpgrade\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\";\n" +
+	"\aRelease\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\rR\x06formatB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -6328,7 +6489,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -6391,9 +6552,11 @@ var file_log_proto_goTypes = []any{
 	(*Slice)(nil),            // 58: spur.Slice
 	(*Op)(nil),               // 59: spur.Op
 	(*Blob)(nil),             // 60: spur.Blob
-	nil,                      // 61: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 62: spur.ReportSync
-	(*RetireSync)(nil),       // 63: spur.RetireSync
+	(*FinishUpgrade)(nil),    // 61: spur.FinishUpgrade
+	(*Release)(nil),          // 62: spur.Release
+	nil,                      // 63: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 64: spur.ReportSync
+	(*RetireSync)(nil),       // 65: spur.RetireSync
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -6424,47 +6587,48 @@ var file_log_proto_depIdxs = []int32{
 	40, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	36, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	35, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	62, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	63, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	42, // 30: spur.Command.set_shape:type_name -> spur.SetShape
-	43, // 31: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	10, // 32: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 33: spur.Result.refusal:type_name -> spur.Refusal
-	12, // 34: spur.Result.awaited:type_name -> spur.AwaitedPush
-	16, // 35: spur.SetRepo.readers:type_name -> spur.Readers
-	15, // 36: spur.SetRepo.origin:type_name -> spur.Origin
-	15, // 37: spur.FormerName.origin:type_name -> spur.Origin
-	22, // 38: spur.Roster.draft:type_name -> spur.RosterDraft
-	27, // 39: spur.Accept.commit:type_name -> spur.Commit
-	29, // 40: spur.Accept.bundles:type_name -> spur.BundleRef
-	15, // 41: spur.Accept.origin:type_name -> spur.Origin
-	28, // 42: spur.Commit.tree:type_name -> spur.Run
-	28, // 43: spur.MoveTree.tree:type_name -> spur.Run
-	32, // 44: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	31, // 45: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	32, // 46: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	31, // 47: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	61, // 48: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	47, // 49: spur.Placement.stand_ins:type_name -> spur.StandIn
-	27, // 50: spur.Repo.acknowledged:type_name -> spur.Commit
-	27, // 51: spur.Repo.indexed:type_name -> spur.Commit
-	15, // 52: spur.Repo.origin:type_name -> spur.Origin
-	29, // 53: spur.Push.bundles:type_name -> spur.BundleRef
-	52, // 54: spur.PushRow.push:type_name -> spur.Push
-	27, // 55: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 56: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 57: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 58: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	57, // 59: spur.Update.lists:type_name -> spur.ListOwner
-	56, // 60: spur.Update.access:type_name -> spur.AccessChange
-	52, // 61: spur.Update.accepted:type_name -> spur.Push
-	59, // 62: spur.Slice.ops:type_name -> spur.Op
-	60, // 63: spur.Slice.blobs:type_name -> spur.Blob
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	64, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	65, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	61, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	42, // 31: spur.Command.set_shape:type_name -> spur.SetShape
+	43, // 32: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	10, // 33: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 34: spur.Result.refusal:type_name -> spur.Refusal
+	12, // 35: spur.Result.awaited:type_name -> spur.AwaitedPush
+	16, // 36: spur.SetRepo.readers:type_name -> spur.Readers
+	15, // 37: spur.SetRepo.origin:type_name -> spur.Origin
+	15, // 38: spur.FormerName.origin:type_name -> spur.Origin
+	22, // 39: spur.Roster.draft:type_name -> spur.RosterDraft
+	27, // 40: spur.Accept.commit:type_name -> spur.Commit
+	29, // 41: spur.Accept.bundles:type_name -> spur.BundleRef
+	15, // 42: spur.Accept.origin:type_name -> spur.Origin
+	28, // 43: spur.Commit.tree:type_name -> spur.Run
+	28, // 44: spur.MoveTree.tree:type_name -> spur.Run
+	32, // 45: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	31, // 46: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	32, // 47: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	31, // 48: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	63, // 49: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	47, // 50: spur.Placement.stand_ins:type_name -> spur.StandIn
+	27, // 51: spur.Repo.acknowledged:type_name -> spur.Commit
+	27, // 52: spur.Repo.indexed:type_name -> spur.Commit
+	15, // 53: spur.Repo.origin:type_name -> spur.Origin
+	29, // 54: spur.Push.bundles:type_name -> spur.BundleRef
+	52, // 55: spur.PushRow.push:type_name -> spur.Push
+	27, // 56: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 57: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 58: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 59: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	57, // 60: spur.Update.lists:type_name -> spur.ListOwner
+	56, // 61: spur.Update.access:type_name -> spur.AccessChange
+	52, // 62: spur.Update.accepted:type_name -> spur.Push
+	59, // 63: spur.Slice.ops:type_name -> spur.Op
+	60, // 64: spur.Slice.blobs:type_name -> spur.Blob
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6492,6 +6656,7 @@ func file_log_proto_init() {
 		(*Command_ReportLostEntry)(nil),
 		(*Command_ReportSync)(nil),
 		(*Command_RetireSync)(nil),
+		(*Command_FinishUpgrade)(nil),
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
 	}
@@ -6503,7 +6668,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,20 +136,58 @@ func (x *Testimony) GetMembers() uint32 {
 	return 0
 }
 
+type DescribeMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeMemberRequest) Reset() {
+	*x = DescribeMemberRequest{}
+	mi := &file_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeMemberRequest) ProtoMessage() {}
+
+func (x *DescribeMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeMemberRequest.ProtoReflect.Descriptor instead.
+func (*DescribeMemberRequest) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2}
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\x04spur\"7\n" +
+	"\rwitness.proto\x12\x04spur\x1a\tlog.proto\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"h\n" +
 	"\tTestimony\x12)\n" +
 	"\x06newest\x18\x01 \x01(\v2\x11.spur.LogPositionR\x06newest\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x18\n" +
-	"\amembers\x18\x03 \x01(\rR\amembers25\n" +
+	"\amembers\x18\x03 \x01(\rR\amembers\"\x17\n" +
+	"\x15DescribeMemberRequest2m\n" +
 	"\aWitness\x12*\n" +
-	"\x04Tell\x12\x11.spur.LogPosition\x1a\x0f.spur.TestimonyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x04Tell\x12\x11.spur.LogPosition\x1a\x0f.spur.Testimony\x126\n" +
+	"\bDescribe\x12\x1b.spur.DescribeMemberRequest\x1a\r.spur.ReleaseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once
@@ -163,17 +201,21 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_witness_proto_goTypes = []any{
-	(*LogPosition)(nil), // 0: spur.LogPosition
-	(*Testimony)(nil),   // 1: spur.Testimony
+	(*LogPosition)(nil),           // 0: spur.LogPosition
+	(*Testimony)(nil),             // 1: spur.Testimony
+	(*DescribeMemberRequest)(nil), // 2: spur.DescribeMemberRequest
+	(*Release)(nil),               // 3: spur.Release
 }
 var file_witness_proto_depIdxs = []int32{
 	0, // 0: spur.Testimony.newest:type_name -> spur.LogPosition
 	0, // 1: spur.Witness.Tell:input_type -> spur.LogPosition
-	1, // 2: spur.Witness.Tell:output_type -> spur.Testimony
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	2, // 2: spur.Witness.Describe:input_type -> spur.DescribeMemberRequest
+	1, // 3: spur.Witness.Tell:output_type -> spur.Testimony
+	3, // 4: spur.Witness.Describe:output_type -> spur.Release
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -184,13 +226,14 @@ func file_witness_proto_init() {
 	if File_witness_proto != nil {
 		return
 	}
+	file_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Witness_Tell_FullMethodName = "/spur.Witness/Tell"
+	Witness_Tell_FullMethodName     = "/spur.Witness/Tell"
+	Witness_Describe_FullMethodName = "/spur.Witness/Describe"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -32,6 +33,8 @@ const (
 type WitnessClient interface {
 	// Tell raises that position, unless it is already past this one, and returns it.
 	Tell(ctx context.Context, in *LogPosition, opts ...grpc.CallOption) (*Testimony, error)
+	// Describe says which release the member runs.
+	Describe(ctx context.Context, in *DescribeMemberRequest, opts ...grpc.CallOption) (*Release, error)
 }
 
 type witnessClient struct {
@@ -52,6 +55,16 @@ func (c *witnessClient) Tell(ctx context.Context, in *LogPosition, opts ...grpc.
 	return out, nil
 }
 
+func (c *witnessClient) Describe(ctx context.Context, in *DescribeMemberRequest, opts ...grpc.CallOption) (*Release, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Release)
+	err := c.cc.Invoke(ctx, Witness_Describe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WitnessServer is the server API for Witness service.
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -60,6 +73,8 @@ func (c *witnessClient) Tell(ctx context.Context, in *LogPosition, opts ...grpc.
 type WitnessServer interface {
 	// Tell raises that position, unless it is already past this one, and returns it.
 	Tell(context.Context, *LogPosition) (*Testimony, error)
+	// Describe says which release the member runs.
+	Describe(context.Context, *DescribeMemberRequest) (*Release, error)
 	mustEmbedUnimplementedWitnessServer()
 }
 
@@ -72,6 +87,9 @@ type UnimplementedWitnessServer struct{}
 
 func (UnimplementedWitnessServer) Tell(context.Context, *LogPosition) (*Testimony, error) {
 	return nil, status.Error(codes.Unimplemented, "method Tell not implemented")
+}
+func (UnimplementedWitnessServer) Describe(context.Context, *DescribeMemberRequest) (*Release, error) {
+	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
 }
 func (UnimplementedWitnessServer) mustEmbedUnimplementedWitnessServer() {}
 func (UnimplementedWitnessServer) testEmbeddedByValue()                 {}
@@ -112,6 +130,24 @@ func _Witness_Tell_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeMemberRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Describe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Describe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Describe(ctx, req.(*DescribeMemberRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +158,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Tell",
 			Handler:    _Witness_Tell_Handler,
+		},
+		{
+			MethodName: "Describe",
+			Handler:    _Witness_Describe_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,4 +1,4 @@
-// Package release says which version of Spur this binary is.
+// Package release says which version of Spur this binary is, and which formats it knows.
 package release
 
 import (

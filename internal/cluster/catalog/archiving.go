@@ -21,10 +21,10 @@ const (
 	archiveTimeout = 30 * time.Second
 	// resumeTimeout is the same for the start of a term, which makes a dozen requests in a row.
 	resumeTimeout = 12 * storeSilence
-	// flushTimeout is well within the time that a supervisor allows for stopping. lastReadTimeout is
-	// the part of it that etcd gets, whose other members may have stopped already.
+	// flushTimeout is well within the time that a supervisor allows for stopping. lastCallTimeout is
+	// the part of it that a call to etcd gets, whose other members may have stopped already.
 	flushTimeout    = 5 * time.Second
-	lastReadTimeout = time.Second / 2
+	lastCallTimeout = time.Second / 2
 )
 
 // ownStore is what a leader knows of its store.
@@ -85,15 +85,25 @@ func (r *replica) awaitsArchive() bool {
 	return r.state.Meta().Closed && r.archiver.Secured() < r.termStart.Load()
 }
 
-// flushArchive puts a stopping leader's last entries into two objects, once the replica's loops have ended.
-// It leaves no sign of the stop, which would stay in this store if the cluster went on with a copy.
-func (r *replica) flushArchive() {
-	if !r.leads() || !r.storeChecked.Load() {
+// leave is the end of a leader that was told to stop, once the replica's loops have ended.
+func (r *replica) leave() {
+	if !r.leads() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
 	r.applyLastAppend(ctx)
+	if r.leads() {
+		r.resign(ctx)
+	}
+	if r.storeChecked.Load() {
+		r.flushArchive(ctx)
+	}
+}
+
+// flushArchive puts a stopping leader's last entries into two objects. That proves nothing to a
+// recovery, since they would stay in this store if the cluster went on with a copy.
+func (r *replica) flushArchive(ctx context.Context) {
 	err := r.catchUpArchive(ctx)
 	if err == nil {
 		err = r.catchUpArchive(ctx)
@@ -105,7 +115,7 @@ func (r *replica) flushArchive() {
 
 // applyLastAppend allows for an append that the stop cut short, and that landed. Nobody was answered for it, so a failure loses nothing.
 func (r *replica) applyLastAppend(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, lastReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lastCallTimeout)
 	defer cancel()
 	at := r.state.Position()
 	missed, _ := r.Log.Read(ctx, at.Epoch+1)

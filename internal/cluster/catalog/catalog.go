@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
@@ -86,6 +87,8 @@ func (s *Server) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // Whatever failed was told to stop.
+		case errors.Is(err, release.ErrTooNew):
+			return fmt.Errorf("%w: %w", release.ErrOutdated, err)
 		case errors.Is(err, errOtherHistory):
 			slog.Warn("setting the catalog's disk aside", "reason", err)
 			if err := aside.Move(s.databaseDir()); err != nil {
@@ -184,7 +187,8 @@ type replica struct {
 	// foundFull is when etcd last refused an entry for lack of room.
 	foundFull time.Time
 
-	sought sought
+	sought   sought
+	gateways gatewayReleases
 }
 
 func (s *Server) runReplica(running context.Context) error {
@@ -228,7 +232,7 @@ func (s *Server) runReplica(running context.Context) error {
 	s.live.Store(nil)
 	loops.Wait()
 	if errors.Is(context.Cause(ctx), context.Cause(running)) {
-		r.flushArchive()
+		r.leave()
 	}
 	return context.Cause(ctx)
 }

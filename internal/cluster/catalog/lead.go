@@ -84,6 +84,9 @@ func (r *replica) campaign() {
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = takeoverDelay // It has this address, so it is almost surely dead.
 	}
+	if meta.Resigned {
+		due = 0
+	}
 	now := time.Now()
 	switch {
 	case meta.Epoch == 0:
@@ -214,7 +217,7 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 // tryAppend is the point at which commands become durable.
 func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire.Batch, anchor []byte) error {
 	began := time.Now()
-	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
+	batch.Format, batch.Leader, batch.TimeMs = state.NextFormat(r.state.Meta(), batch.Commands), r.name, began.UnixMilli()
 	batch.ElapsedUs = uint64(max(0, began.Sub(r.writtenBy(after)).Microseconds()))
 	payload, err := batch.MarshalVT()
 	if err != nil {

@@ -282,6 +282,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if !r.leads() {
 		return r.earlierResult(cmd.Id)
 	}
+	if err := checkKnowsFormat(cmd); err != nil {
+		return nil, err
+	}
 	if refusal := r.checkRoom(cmd); refusal != nil {
 		return &wire.Result{Refusal: refusal}, nil
 	}
@@ -326,9 +329,10 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	_, err = s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
 		feeders.Addresses = l.Feeders(now, req.Feeder)
+		r.gateways.note(req, feeders.Addresses)
 		for _, report := range req.List {
 			if report.History != history {
-				report = &wire.NodeReport{Node: report.Node, Version: report.Version}
+				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format}
 			}
 			l.Report(now, report)
 		}
@@ -377,6 +381,7 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 		err = r.read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
 			status.LastBackup = r.lastBackup.Load()
+			status.Format, status.Gateways = v.Meta().Format, r.gateways.list(l.Feeders(time.Now(), ""))
 			return nil
 		})
 	}

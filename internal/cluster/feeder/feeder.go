@@ -75,14 +75,15 @@ func New(config Config) *Feeder {
 // Register adds the feeder's service to a server.
 func (f *Feeder) Register(server grpc.ServiceRegistrar) { wire.RegisterFeederServer(server, f) }
 
-// Run follows the catalogs until ctx ends.
+// Run follows the catalogs until ctx ends, or the cluster has a format that this release doesn't know.
 func (f *Feeder) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	loops.Go(func() { f.followLog(ctx) })
+	defer loops.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	loops.Go(func() { f.followMap(ctx) })
 	loops.Go(func() { f.forwardReports(ctx) })
-	loops.Wait()
-	return nil
+	return f.followLog(ctx)
 }
 
 // tick returns the cluster's topology.Tick.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -53,7 +54,7 @@ func decode(list []*wire.Update) ([]*update, error) {
 func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update) {
 	for _, u := range updates {
 		own := &wire.Update{
-			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Writer: u.Writer,
+			History: u.History, Format: u.Format, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Writer: u.Writer,
 			Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon, Lists: u.Lists, Access: u.Access,
 			Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, Unstored: u.Unstored, OnlyFor: u.OnlyFor,
 		}
@@ -68,12 +69,17 @@ func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update)
 }
 
 // followLog follows the log from its newest entry. After any failure, such as falling too far behind, it starts over.
-func (f *Feeder) followLog(ctx context.Context) {
+// Its only error is release.ErrOutdated.
+func (f *Feeder) followLog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		err := f.followFromHead(ctx)
+		if errors.Is(err, release.ErrOutdated) {
+			return err
+		}
 		noteFailure(ctx, "follow", err)
 		wait.Sleep(ctx, signOfLife/10)
 	}
+	return nil
 }
 
 func (f *Feeder) followFromHead(ctx context.Context) error {
@@ -96,6 +102,9 @@ func (f *feed) forget() {
 func (f *feed) add(list []*wire.Update) error {
 	updates, err := decode(list)
 	if err != nil || len(list) == 0 {
+		return err
+	}
+	if err := release.CheckCluster(list[0].Format); err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -60,7 +60,7 @@ func (f *Feeder) forwardReports(ctx context.Context) {
 		arrived := f.reports.arrived.Next()
 		attempt, cancel := context.WithTimeout(ctx, forwardTimeout)
 		// A report that is lost needn't be sent again, since the next one says all that it did.
-		answer, err := f.config.Catalog.Report(attempt, &wire.Reports{List: f.reports.take(), Feeder: f.config.Address})
+		answer, err := f.config.Catalog.Report(attempt, &wire.Reports{List: f.reports.take(), Feeder: f.config.Address, Release: wire.OwnRelease()})
 		cancel()
 		noteFailure(ctx, "report", err)
 		if err == nil {

@@ -20,6 +20,7 @@ type health struct {
 	// catalogs are the addresses of those that have caught up with the log.
 	catalogs []string
 	etcd     []api.EtcdMember
+	answers  []*wire.CatalogHealth
 }
 
 // memberStates is in order, best first.
@@ -39,7 +40,7 @@ func stateOf(m *wire.EtcdMember) string {
 
 // healthOf gives each member the best state that any catalog saw, since a catalog may itself be cut off.
 func healthOf(answers []*wire.CatalogHealth) health {
-	var h health
+	h := health{answers: answers}
 	states := map[string]string{}
 	for _, answer := range answers {
 		if answer.CaughtUp {

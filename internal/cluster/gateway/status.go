@@ -65,6 +65,7 @@ func (s *Server) status(c *call) error {
 	}
 	status.Replicas = int(now.Cluster.GetReplicas())
 	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
+	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
 		status.BackupStale = time.Since(status.LastBackup) > backupStaleAfter

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/pacing"
@@ -49,6 +50,10 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	kept, err := r.checkpoints(ctx)
 	if err != nil {
 		return err
+	}
+	// Until an upgrade is finished, the release before must be able to restore the shard. Only a repair can't wait.
+	if kept.Format < release.ShardFormat && why != asRepair {
+		return nil
 	}
 	var parent *wire.Checkpoint
 	if len(kept.List) > 0 {
@@ -117,6 +122,7 @@ func (h *host) upload(ctx context.Context, store objstore.Store, saved *shard.Sa
 	if err != nil {
 		return err
 	}
+	uploaded.Format = release.ShardFormat
 	commit.Shard, commit.Checkpoint = &h.number, uploaded.Since(parent)
 	_, err = h.submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return err

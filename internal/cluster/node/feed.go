@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/index/access"
@@ -75,7 +76,7 @@ func (f *feed) run(ctx context.Context) error {
 			return nil
 		})
 		restart()
-		if isExpired(err) || errors.Is(err, errUnfitTable) {
+		if isExpired(err) || errors.Is(err, errUnfitTable) || errors.Is(err, release.ErrOutdated) {
 			return err
 		}
 	}
@@ -96,6 +97,9 @@ func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowReque
 					shards, err := u.AcceptedShards()
 					if err != nil || u.Previous() != req.After || u.History != history {
 						return errors.Join(errors.New("the feeder's updates are out of order, or of another history"), err)
+					}
+					if stop = release.CheckCluster(u.Format); stop != nil {
+						return stop
 					}
 					stop = each(update{u, shards})
 					if stop != nil {

@@ -12,6 +12,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
@@ -113,7 +115,7 @@ func (n *Node) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterTablesServer(server, n)
 }
 
-// Run hosts replicas until ctx ends.
+// Run hosts replicas until ctx ends, or the cluster has a format that this release doesn't know.
 func (n *Node) Run(ctx context.Context) error {
 	stopProbe, err := n.probe.Start()
 	if err != nil {
@@ -122,12 +124,17 @@ func (n *Node) Run(ctx context.Context) error {
 	defer stopProbe()
 	var background sync.WaitGroup
 	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	background.Go(func() { n.report(ctx) })
 	background.Go(func() { n.feeders.discover(ctx, n.emptyReport(), n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		f, err := n.loadTable(ctx)
 		if err == nil {
 			err = n.hostWith(ctx, f)
+		}
+		if errors.Is(err, release.ErrOutdated) {
+			return err
 		}
 		if ctx.Err() == nil {
 			slog.Warn("loading the access table again", "reason", err)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -121,6 +122,9 @@ func (r *relocation) readTree(ctx context.Context, repo *wire.Repo, epoch uint64
 		unread, err := r.addFiles(ctx, repo, epoch)
 		if unread == nil {
 			return err
+		}
+		if errors.Is(unread, release.ErrTooNew) {
+			return unread
 		}
 		if r.probeStore(ctx) == nil {
 			failures++

@@ -95,7 +95,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 }
 
 func (n *Node) emptyReport() *wire.NodeReport {
-	return &wire.NodeReport{Node: n.Self, Version: release.Version()}
+	return &wire.NodeReport{Node: n.Self, Version: release.Version(), Format: release.Format}
 }
 
 // diskFree returns the free space of a folder's disk, or nil if it can't be read.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
@@ -40,6 +41,7 @@ func (r *restorer) note(reason error) {
 		return
 	case errors.Is(reason, shard.ErrDamaged):
 		r.failures++
+	case errors.Is(reason, release.ErrTooNew):
 	case isExpired(reason):
 		reason = errTooOld
 	case !errors.Is(reason, errForeign) && !errors.Is(reason, errTooOld) && !errors.Is(reason, errOvertaken):
@@ -72,6 +74,9 @@ func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
 }
 
 func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
+	if errors.Is(r.unfit, release.ErrTooNew) || slices.ContainsFunc(kept.List, isTooNew) {
+		return r.goBack(kept)
+	}
 	contents, _ := shard.Inspect(r.dir) // It is nil if the folder or its manifest is lost.
 	list := kept.List
 	mayHaveWhatIsLost := contents != nil && (r.feed.predatesRecovery(contents.Position) || kept.LastLoss > contents.Epoch)
@@ -134,7 +139,10 @@ func (h *host) removeLeftovers() error {
 func (h *host) spares() []string { return withDonors(h.dir) }
 
 // download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
-func (r *restorer) download(list []*wire.Checkpoint) error {
+func (r *restorer) download(list []*wire.Checkpoint) error { return r.downloadAfter(list, r.rescue) }
+
+// downloadAfter is download, with another step than rescue before the folder is replaced.
+func (r *restorer) downloadAfter(list []*wire.Checkpoint, rescue func(replacement string) error) error {
 	if len(list) == 0 {
 		return nil
 	}
@@ -147,7 +155,7 @@ func (r *restorer) download(list []*wire.Checkpoint) error {
 	}
 	defer r.feed.restores.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, r.rescue)
+	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, rescue)
 	if len(bad) == 0 {
 		return err
 	}
@@ -168,8 +176,7 @@ func (r *restorer) awaitRepair(tried *wire.GetCheckpointsResponse, took time.Dur
 		r.strandedSince = time.Now()
 	}
 	r.unrestorable.Store(time.Since(r.strandedSince) >= sureAfter)
-	// An attempt may download a whole shard, so most of the time goes to waiting.
-	again := time.Now().Add(max(sureAfter/4, 4*took))
+	again := time.Now().Add(restorePause(took))
 	for time.Now().Before(again) && wait.Sleep(r.ctx, retryPause) {
 		kept, err := r.checkpoints(r.ctx)
 		if err != nil {
@@ -186,3 +193,6 @@ func (r *restorer) awaitRepair(tried *wire.GetCheckpointsResponse, took time.Dur
 	}
 	return nil
 }
+
+// restorePause follows an attempt that failed after so long. One may download a whole shard, so most of the time goes to waiting.
+func restorePause(took time.Duration) time.Duration { return max(sureAfter/4, 4*took) }

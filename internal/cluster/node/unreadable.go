@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -44,6 +45,8 @@ func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef) ([]byte
 		return data, nil
 	case objstore.IsDamage(err):
 		return nil, errUnreadable
+	case errors.Is(err, release.ErrTooNew):
+		return nil, err
 	case ctx.Err() == nil && r.probeStore(ctx) == nil:
 		return nil, fmt.Errorf("%w: %w", errOnlyUnread, err)
 	}

@@ -308,7 +308,7 @@ func (r *Recovery) writerEnds() (ends []*wire.WriterEnd) {
 
 // append applies an entry of the recovery's own.
 func (h *history) append(after log.Position, leader string, batch *wire.Batch) (log.Entry, error) {
-	batch.Format = state.Format
+	batch.Format = state.NextFormat(h.Meta(), nil)
 	batch.Leader = leader
 	batch.TimeMs = time.Now().UnixMilli()
 	batch.Closed = true

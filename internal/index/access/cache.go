@@ -59,8 +59,12 @@ func OpenCache(path string) (*Cache, error) {
 	}
 	defer file.Close()
 	in, header := bufio.NewReaderSize(file, 1<<20), make([]byte, len(cacheMagic)+4)
-	if _, err := io.ReadFull(in, header); err != nil || string(header[:len(cacheMagic)]) != cacheMagic {
+	if _, err := io.ReadFull(in, header); err != nil {
 		return nil, errBadCache
+	}
+	// No checksum covers the version, but the table is fetched again whichever error this gives.
+	if _, err := frame.CutMagic(header, cacheMagic); err != nil {
+		return nil, fmt.Errorf("access table: %w", err)
 	}
 	c := NewCache(path, NewTable())
 	c.file = cacheFile{salt: frame.Salt(binary.LittleEndian.Uint32(header[len(cacheMagic):])), size: int64(len(header))}

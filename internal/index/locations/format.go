@@ -11,8 +11,10 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/store/frame"
 )
 
 const (
@@ -147,7 +149,10 @@ func parse(data []byte) (*Run, error) {
 	case bytes.HasPrefix(data, []byte(magicV4)):
 		r.earlierVersion = 4
 	case !bytes.HasPrefix(data, []byte(magic)):
-		return nil, damaged("not a location file of a version that this release reads")
+		if _, err := frame.CutMagic(data, magic); errors.Is(err, release.ErrTooNew) {
+			return nil, err
+		}
+		return nil, damaged("not a location file")
 	}
 	rest := data[len(magic):]
 	for i, s := range append(sections, rows[byte]{&r.longSums}) {

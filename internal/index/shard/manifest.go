@@ -8,8 +8,10 @@ import (
 	"hash/crc32"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
@@ -78,11 +80,14 @@ func (m *manifest) encode(name string) ([]byte, error) {
 }
 
 // withHeader makes a manifest file. Since version 2 the checksum covers its name too,
-// so that an older manifest's bytes don't pass for it.
+// so that an older manifest's bytes don't pass for it. From version 3 on it also covers the version, so that a flipped bit doesn't pass for a later one.
 func withHeader(version int, name string, body []byte) []byte {
 	var sum uint32
 	if version > 1 {
 		sum = crc32.ChecksumIEEE([]byte(name))
+	}
+	if version > 2 {
+		sum = crc32.Update(sum, crc32.IEEETable, []byte(strconv.Itoa(version)))
 	}
 	sum = crc32.Update(sum, crc32.IEEETable, body)
 	return append(fmt.Appendf(nil, manifestHeader, version, sum), body...)
@@ -93,16 +98,15 @@ func manifestBody(data []byte) []byte {
 	return body
 }
 
-// decodeManifest returns an error only for damage.
+// decodeManifest returns an error only for damage, or release.ErrTooNew.
 func decodeManifest(name string, data []byte) (*manifest, error) {
 	m, body := new(manifest), manifestBody(data)
-	for version := 1; version <= manifestVersion; version++ {
-		if bytes.Equal(data, withHeader(version, name, body)) {
-			m.version = version
-		}
+	_, err := fmt.Sscanf(string(data[:len(data)-len(body)]), manifestHeader, &m.version, new(uint32))
+	if err != nil || m.version < 1 || !bytes.Equal(data, withHeader(m.version, name, body)) {
+		return nil, errors.New("a bad checksum")
 	}
-	if m.version == 0 {
-		return nil, errors.New("a bad checksum or an unknown version")
+	if m.version > manifestVersion {
+		return nil, release.TooNew(name, m.version, manifestVersion)
 	}
 	if err := json.Unmarshal(body, m); err != nil {
 		return nil, err

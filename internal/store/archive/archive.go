@@ -187,9 +187,12 @@ func decode(o Object, data []byte) (*wire.LogTail, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := frame.CutMagic(body, magic); err != nil {
+		return nil, err
+	}
 	packed, ok := bytes.CutPrefix(body, o.header())
 	if !ok {
-		return nil, fmt.Errorf("%w: it is another object, or of a version that this release doesn't read", frame.ErrDamaged)
+		return nil, fmt.Errorf("%w: it is another object", frame.ErrDamaged)
 	}
 	raw, err := frame.Expand(packed, objstore.MaxObject)
 	if err != nil {

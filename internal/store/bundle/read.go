@@ -134,10 +134,10 @@ func parseTable(header []byte, salt frame.Salt) ([]row, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := frame.Reader{Rest: body}
-	if string(r.Bytes(len(magic))) != magic {
-		return nil, fmt.Errorf("%w: it isn't a bundle of a version that this release reads", frame.ErrDamaged)
+	if body, err = frame.CutMagic(body, magic); err != nil {
+		return nil, err
 	}
+	r := frame.Reader{Rest: body}
 	var table []row
 	next := 0
 	for len(r.Rest) > 0 {

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // QuotaFactor is how many times as much etcd's quota must be as ordinary writes may use. The rest is the catalog's reserve. It is
@@ -20,6 +22,8 @@ type Member struct {
 	HasLeader, Leads bool
 	// Used is the bytes of its database that are in use, and Quota those at which it stops all writes. Quota is 0 if it doesn't say.
 	Used, Quota int64
+	// Release is nil unless it is `spur etcd`, and answers.
+	Release *wire.Release
 }
 
 // Members asks each member about itself, which needs no quorum. It waits for a silent one until ctx ends.
@@ -32,6 +36,9 @@ func (l *Etcd) Members(ctx context.Context) []Member {
 			hasLeader := status.GetLeader() != 0
 			leads := hasLeader && status.Leader == status.Header.GetMemberId()
 			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads, Used: status.GetDbSizeInUse(), Quota: status.GetDbSizeQuota()}
+			if err == nil && l.witnessed {
+				members[i].Release, _ = wire.NewWitnessClient(conn).Describe(ctx, &wire.DescribeMemberRequest{}) // It has just stopped.
+			}
 		})
 	}
 	calls.Wait()

@@ -64,6 +64,11 @@ func (w *Witness) Tell(_ context.Context, told *wire.LogPosition) (*wire.Testimo
 	return &wire.Testimony{Newest: w.newest.message(), Member: w.name, Members: uint32(w.members)}, nil
 }
 
+// Describe implements wire.WitnessServer.
+func (w *Witness) Describe(context.Context, *wire.DescribeMemberRequest) (*wire.Release, error) {
+	return wire.OwnRelease(), nil
+}
+
 func (p Position) message() *wire.LogPosition {
 	return &wire.LogPosition{Epoch: p.Epoch, Hash: p.Hash[:]}
 }

@@ -4,6 +4,7 @@ package scrub
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -65,6 +67,9 @@ func Check(ctx context.Context, store objstore.Store, cluster string, kind Kind,
 		if err == nil {
 			checked.WithLabelValues(string(kind)).Inc()
 			return false, nil
+		}
+		if errors.Is(err, release.ErrTooNew) {
+			return false, err
 		}
 		if objstore.IsDamage(err) || attempt == attempts {
 			if down := objstore.Probe(ctx, store, cluster); down != nil {

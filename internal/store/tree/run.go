@@ -15,10 +15,7 @@ import (
 
 // magic opens a run's index. Its last byte is the format's version.
 // Version 1 differs only in that no entry has attributes.
-const (
-	magic   = "SPURRUN\x02"
-	magicV1 = "SPURRUN\x01"
-)
+const magic = "SPURRUN\x02"
 
 const (
 	// A point lookup decodes one block, so blocks are small: about 12 KB. At
@@ -148,12 +145,8 @@ func decodeIndex(data []byte, size int, salt frame.Salt) ([]block, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, ok := bytes.CutPrefix(body, []byte(magic))
-	if !ok {
-		body, ok = bytes.CutPrefix(body, []byte(magicV1))
-	}
-	if !ok {
-		return nil, fmt.Errorf("%w: it isn't a run of a version that this release reads", frame.ErrDamaged)
+	if body, err = frame.CutMagic(body, magic); err != nil {
+		return nil, err
 	}
 	if body, err = frame.Expand(body, maxIndexBytes); err != nil {
 		return nil, err

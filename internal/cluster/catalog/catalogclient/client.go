@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/index/access"
@@ -168,9 +169,13 @@ func (c *Client) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire
 	return readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Identify, req)
 }
 
-// GetCheckpoints lists a shard's checkpoints.
+// GetCheckpoints lists a shard's checkpoints. It may fail with release.ErrOutdated.
 func (c *Client) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
-	return read(ctx, c, wire.CatalogClient.GetCheckpoints, req)
+	kept, err := read(ctx, c, wire.CatalogClient.GetCheckpoints, req)
+	if err != nil {
+		return nil, err
+	}
+	return kept, release.CheckCluster(kept.Format)
 }
 
 // GetMap returns a map newer than req.After, once there is one.

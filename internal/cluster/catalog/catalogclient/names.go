@@ -2,11 +2,13 @@ package catalogclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -96,6 +98,9 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	begin, err := readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
+	}
+	if outdated := release.CheckCluster(begin.Format); outdated != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.Unavailable("this gateway is stopping"), outdated)
 	}
 	c.names.advance(req.Known, begin)
 	set := begin.View.GetDamaged()

@@ -36,6 +36,7 @@ type node struct {
 	// excused is how much of its silence since then the leader was deaf.
 	excused  time.Duration
 	version  string
+	format   uint32
 	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
@@ -84,7 +85,7 @@ func (r *roster) follow(layout *wire.Map) {
 // Report takes a shard process's progress, which replaces its last.
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
-	n.reported, n.heard, n.version = report.Node, now, report.Version
+	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.excused, n.freeBytes = 0, report.FreeBytes
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.troubled = slices.Clip(report.Unrestorable)
@@ -206,7 +207,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
-		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version}
+		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version, Format: l.roster.node(n.Name).format}
 	}
 	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64

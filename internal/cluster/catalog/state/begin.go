@@ -50,7 +50,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Visible, User: xxhash.Sum64String(who.user)}
 	view.History, view.AccessHash = v.meta.Cluster.History(), v.Hash(v.meta.Visible)
-	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader}
+	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader, Format: v.meta.Format}
 	resp.HeadHash, resp.ContentHash = shortHash(v.meta), v.Hash(content)
 	if v.table.Has(req.Known, req.KnownHash) {
 		resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)

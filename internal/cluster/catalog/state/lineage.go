@@ -163,6 +163,7 @@ func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
 	t.meta.Deaf = t.batch.Deaf
 	t.meta.Ailing = t.batch.Ailing
+	t.meta.Resigned = t.batch.Resigns
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
 	t.update.Writer = archive.WriterOf(t.batch.Leader)
 	t.meta.Archived = cmp.Or(t.batch.Archived, t.meta.Archived)

@@ -150,7 +150,7 @@ func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 		if len(updates) == 0 && update.Previous() != after {
 			return nil, api.Errorf(api.CodeSnapshotExpired, "Restore from a checkpoint.", "epoch %d was lost in a recovery", after)
 		}
-		update.History = v.meta.Cluster.History()
+		update.History, update.Format = v.meta.Cluster.History(), v.meta.Format
 		updates = append(updates, update)
 		size += len(value)
 		if size >= maxUpdateBytes {

@@ -38,7 +38,7 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	row := v.checkpointsRow(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
 		List: row.List, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(row.List), LastLoss: v.meta.LastLoss,
-		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
+		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker, Format: v.meta.Format,
 		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles,
 	}
 	resp.HeadWriter = archive.WriterOf(v.meta.Leader)

@@ -180,6 +180,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.retireSync(kind.RetireSync)
 	case *wire.Command_SetShape:
 		return t.setShape(kind.SetShape)
+	case *wire.Command_FinishUpgrade: // Its entry is in the new format.
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:

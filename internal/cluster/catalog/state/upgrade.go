@@ -5,12 +5,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Format is the version of the entries that are written.
+// Format is the newest version of entries. Which one is written is for NextFormat to say.
 //
 // This file is the boundary to older ones. Only it and the files named legacy*.go know that there are any.
 //
@@ -18,15 +19,30 @@ import (
 // ago, and shard processes hold the ids that they gave out. So they must fold exactly as they did, which
 // type legacy does. The rows stay in their old form meanwhile, and no search reads them: see IsCurrent.
 //
-// The first entry of today's format converts the rows. It is the log that says when, and not the opening of a
+// The first entry of format 5 converts the rows. It is the log that says when, and not the opening of a
 // database, for three reasons. All replicas convert the same rows, wherever each had stopped. The conversion is
 // one write with that entry, so a crash leaves all of it or none. And a recovery or backup can read an old disk without changing it.
 //
-// Within a format, a new rule must depend on a new field or command, so that entries which lack it fold as before.
-const Format = 5
+// From format 5 on, two releases may fold one log side by side, so each released format's rules are fixed. A new
+// rule, field or command counts only in entries of a later format, and the first of those converts what it must.
+const Format = release.Format
 
-// IsCurrent reports whether a state has been converted, so that requests may be answered from it.
-func IsCurrent(meta *wire.Meta) bool { return meta.Format == Format }
+// IsCurrent reports whether requests may be answered from a state: whether it is of a format that this release serves.
+func IsCurrent(meta *wire.Meta) bool { return meta.Format >= release.OldestFormat }
+
+// NextFormat returns the format of an entry with these commands, after a state. It stays the cluster's until an upgrade is finished.
+func NextFormat(before *wire.Meta, commands []*wire.Command) uint32 {
+	if before.Epoch == 0 {
+		return Format
+	}
+	format := max(before.Format, release.OldestFormat)
+	for _, cmd := range commands {
+		format = max(format, cmd.GetFinishUpgrade().GetFormat())
+	}
+	return min(format, Format)
+}
+
+func isLegacy(meta *wire.Meta) bool { return meta.Format < 5 }
 
 // RecordedLeader returns who wrote a state's last entry, or "" if later states have no record of that.
 func RecordedLeader(meta *wire.Meta) string {
@@ -43,7 +59,7 @@ func isTooNew(format uint32) bool { return format > Format }
 // checkFormat refuses an entry that can't follow a state.
 func checkFormat(epoch uint64, batch *wire.Batch, before *wire.Meta) error {
 	if isTooNew(batch.Format) {
-		return fmt.Errorf("log entry %d has format %d: upgrade this catalog", epoch, batch.Format)
+		return release.TooNew(fmt.Sprint("log entry ", epoch), int(batch.Format), Format)
 	}
 	if batch.Format < max(1, before.Format) {
 		return fmt.Errorf("%w: entry %d has format %d, which is older than that of the entry before", log.ErrDamaged, epoch, batch.Format)
@@ -53,10 +69,10 @@ func checkFormat(epoch uint64, batch *wire.Batch, before *wire.Meta) error {
 
 // fold applies an entry of any format. stored has the rows as the entry found them.
 func (t *txn) fold(stored pebble.Reader) map[string]*wire.Result {
-	if !IsCurrent(t.meta) {
+	if isLegacy(t.meta) {
 		return legacy{txn: t, stored: stored}.run()
 	}
-	if !IsCurrent(t.before) {
+	if isLegacy(t.before) {
 		t.convert()
 	}
 	// Each change of a word goes to every shard process, so this part is spread over many entries.

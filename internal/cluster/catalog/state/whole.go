@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (r *rows) proveWhole() (*wire.Meta, error) {
 	case !found:
 		whole = r.holdsOnly(nil, nil)
 	case isTooNew(meta.Format):
-		return nil, fmt.Errorf("the catalog's database has format %d: upgrade this catalog", meta.Format)
+		return nil, release.TooNew("the catalog's database", int(meta.Format), Format)
 	case !hasTrail(meta):
 		whole = r.holdsUpdates(meta) && r.holdsOnly(in(tableTrail), in(tableTrail).end())
 	default:

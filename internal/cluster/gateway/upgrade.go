@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// runningProcess is one that is up, with the newest format that its release knows. That is zero until it has been heard.
+type runningProcess struct {
+	api.Process
+	format uint32
+}
+
+func runningProcesses(now *wire.ClusterStatus, catalogs []*wire.CatalogHealth) (running []runningProcess) {
+	add := func(role, name string, r *wire.Release) {
+		running = append(running, runningProcess{api.Process{Role: role, Name: name, Version: r.GetVersion()}, r.GetFormat()})
+	}
+	members := map[string]*wire.Release{}
+	for _, catalog := range catalogs {
+		add("catalog", catalog.Address, catalog.Release)
+		for _, member := range catalog.Etcd {
+			if member.Release != nil {
+				members[member.Address] = member.Release
+			}
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(members)) {
+		add("etcd", address, members[address])
+	}
+	for _, address := range slices.Sorted(maps.Keys(now.Gateways)) {
+		add("gateway", address, now.Gateways[address])
+	}
+	for _, n := range now.Nodes {
+		if !n.Node.GetDown() {
+			add("shard", n.Node.GetName(), &wire.Release{Version: n.Version, Format: n.Format})
+		}
+	}
+	return running
+}
+
+// upgradeOf returns nil unless some process knows a later format than the cluster's.
+func upgradeOf(now *wire.ClusterStatus, catalogs []*wire.CatalogHealth) *api.Upgrade {
+	upgrade := &api.Upgrade{Waiting: []api.Process{}}
+	for _, p := range runningProcesses(now, catalogs) {
+		if p.format <= now.Format {
+			upgrade.Waiting = append(upgrade.Waiting, p.Process)
+		} else {
+			upgrade.Format = min(int(p.format), cmp.Or(upgrade.Format, int(p.format)))
+		}
+	}
+	if upgrade.Format == 0 {
+		return nil
+	}
+	return upgrade
+}
+
+// finishUpgrade raises the cluster's format. A process of the old release that starts meanwhile, or was only cut off, ends when it learns of that.
+func (s *Server) finishUpgrade(c *call) error {
+	ctx, cancel := context.WithTimeout(c.r.Context(), statusTimeout)
+	defer cancel()
+	catalogs := s.cfg.Catalog.Health(ctx)
+	now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
+	if err != nil || len(catalogs) == 0 {
+		return healthOf(catalogs).outage()
+	}
+	upgrade := upgradeOf(now, catalogs)
+	if upgrade == nil {
+		return c.answer(api.FinishedUpgrade{Format: int(now.Format)})
+	}
+	if len(upgrade.Waiting) > 0 {
+		return api.Errorf(api.CodeInvalidRequest, "Restart those with the new release, one machine at a time, and try again.",
+			"the upgrade can't be finished: %s", upgrade)
+	}
+	finish := &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: uint32(upgrade.Format)}}
+	return s.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
+}

@@ -1,0 +1,6 @@
+package wire
+
+import "github.com/spur-search/spur/internal/base/release"
+
+// OwnRelease describes this binary.
+func OwnRelease() *Release { return &Release{Version: release.Version(), Format: release.Format} }
