@@ -2,8 +2,10 @@ package wire
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
 )
 
@@ -39,10 +41,26 @@ func (c *Cluster) LiveParent(shard uint32) (parent uint32, ok bool) {
 	return parent, ok && live.Has(parent)
 }
 
+// Heirs yields a shard if it is live, and otherwise the live ones that have its range.
+func (c *Cluster) Heirs(shard uint32) iter.Seq[uint32] {
+	if c.Live().Has(shard) {
+		return slices.Values([]uint32{shard})
+	}
+	return c.Live().Relatives(shard)
+}
+
 // IsSplitting reports whether a shard is the parent or a half in an open split.
 func (c *Cluster) IsSplitting(shard uint32) bool {
 	_, isHalf := c.LiveParent(shard)
 	return c.Live().Has(shard) && (isHalf || shard < c.GetSplits().GetBegun())
+}
+
+// OtherHolder takes a blob whose shard is splitting. It returns the one of parent and half that has the blob and doesn't serve.
+func (c *Cluster) OtherHolder(id blob.ID) uint32 {
+	if parent := c.Slicing().ShardOf(id); !c.Serving().Has(parent) {
+		return parent
+	}
+	return c.LayoutAfter(c.GetSplits().GetBegun()).ShardOf(id)
 }
 
 // Capacity returns what a process's part of the load is in proportion to: the weight that it was given, or else its cores at their speed.

@@ -10,7 +10,7 @@ import (
 
 // Parent returns the shard of which one is a half. A root has none.
 func (s Span) Parent(shard uint32) (parent uint32, ok bool) {
-	if shard < max(1, s.roots) {
+	if shard < s.roots || s.roots == 0 {
 		return 0, false
 	}
 	return (shard - s.roots) / 2, true

@@ -101,6 +101,17 @@ func (l Layout) HasHadAll(shards *roaring.Bitmap) bool {
 	return shards.IsEmpty() || shards.Maximum() < l.end
 }
 
+// Covering returns the layout's shard that is one of this or a later layout, or is its ancestor.
+func (l Layout) Covering(shard uint32) uint32 {
+	for shard >= l.end {
+		shard, _ = l.Parent(shard)
+	}
+	return shard
+}
+
+// SmallestShare returns the part of all hashes that its last shard has. The others have that, or twice as much.
+func (l Layout) SmallestShare() float64 { return l.RangeOf(max(1, l.end) - 1).Share() }
+
 // ShardOf returns the shard that holds a blob.
 func (l Layout) ShardOf(id blob.ID) uint32 {
 	// The blob has a shard on each level. Those below the layout's first have been halved.

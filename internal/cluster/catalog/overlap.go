@@ -21,7 +21,7 @@ type overlap struct {
 
 func mayOverlap(batch *wire.Batch) bool {
 	decisions := len(batch.Nodes) + len(batch.Placements) + len(batch.ForgetNodes) + len(batch.LostPushes) + len(batch.LostShards)
-	return decisions == 0 && batch.StoreMarker == nil && !batch.Closed && !raisesFormat(batch)
+	return decisions == 0 && batch.Splits == nil && batch.StoreMarker == nil && !batch.Closed && !raisesFormat(batch)
 }
 
 // beginApplying returns at once. Only lead may call it, and finishApplying.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -219,19 +220,22 @@ func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) erro
 	defer cancel()
 	// The name's epoch must be one that every part's push read before the object was begun.
 	cluster, begun := parts[0].before.Cluster.GetId(), parts[0].before.Head
-	var bundles, runs []*part
+	// A bundle has one layout. Pushes that began on either side of a split have two.
+	bundles := map[sharding.Layout][]*part{}
+	var runs []*part
 	for _, part := range parts {
 		begun = min(begun, part.before.Head)
 		if part.bundle != nil {
-			bundles = append(bundles, part)
+			layout := part.before.Cluster.Slicing()
+			bundles[layout] = append(bundles[layout], part)
 		}
 		if part.run != nil {
 			runs = append(runs, part)
 		}
 	}
 	writes, writing := errgroup.WithContext(ctx)
-	if len(bundles) > 0 {
-		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, bundles, isLarge) })
+	for _, alike := range bundles {
+		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, alike, isLarge) })
 	}
 	if len(runs) > 0 {
 		writes.Go(func() error { return in.storeRuns(writing, cluster, begun, runs) })

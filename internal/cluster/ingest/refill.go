@@ -170,8 +170,12 @@ func (r *refill) locate(ctx context.Context, files []tree.Entry) error {
 // readFrom passes some lacking blobs, which a bundle was found to have.
 func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.ID, each func(file tree.Entry, content []byte) error) error {
 	left, onShard := map[blob.ID]bool{}, map[uint32]bool{}
+	layout := r.at.Cluster.Slicing()
 	for _, id := range ids {
-		left[id], onShard[r.at.Cluster.Slicing().ShardOf(id)] = true, true
+		left[id] = true
+		for _, shard := range layout.Lineage(layout.ShardOf(id)) { // The bundle may be from before a split.
+			onShard[shard] = true
+		}
 	}
 	data, err := r.kept.read(ctx, ref)
 	if err != nil {

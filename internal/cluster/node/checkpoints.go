@@ -33,6 +33,7 @@ const (
 	inTurn occasion = iota
 	forTwin
 	asRepair
+	forSplit
 )
 
 // checkpoint uploads the replica, unless the newest checkpoint is as new, or it
@@ -104,12 +105,12 @@ func freshBytes(saved *shard.Saved, parent *wire.Checkpoint) (bytes int64) {
 	return bytes
 }
 
-// storeFor returns the way to the store for a checkpoint, or pacing.ErrBusy. A repair is never refused.
+// storeFor returns the way to the store for a checkpoint, or pacing.ErrBusy. A repair or a split is never refused.
 func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64, waited time.Duration) (objstore.Store, error) {
 	switch {
 	case fresh <= freeBytes:
 		return r.feed.Store, nil
-	case why == asRepair:
+	case why == asRepair || why == forSplit:
 		return pacing.NewPaced(r.feed.Store, r.feed.Catalog.Pace), nil
 	}
 	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh, waited)
@@ -136,7 +137,7 @@ func (r *replica) askToRenew() {
 	}
 }
 
-// renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on.
+// renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on, or that a split waits for them.
 func (r *replica) renewCheckpoints() {
 	var uploader uploadWatch
 	for {
@@ -154,9 +155,13 @@ func (r *replica) renewCheckpoints() {
 				uploader = uploadWatch{}
 			}
 			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number) || uploader.stuck(kept.List, unstoredPauses))
-			if mayUpload {
+			isAwaited := kept.SplitWaits && r.feed.uploads(r.number) && r.applied.Load() >= r.firstHead
+			switch {
+			case mayUpload:
 				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
-			} else if why.GetUnstored() == 0 {
+			case isAwaited:
+				r.attempt("checkpoint", func() error { return r.checkpoint(forSplit, 0) })
+			case why.GetUnstored() == 0 && !kept.SplitWaits:
 				continue
 			}
 		}

@@ -62,7 +62,7 @@ func (f *feed) run(ctx context.Context) error {
 		req := &wire.FollowRequest{After: f.table.Epoch()}
 		for _, r := range members {
 			req.After = min(req.After, r.received.Load())
-			req.Shards = append(req.Shards, r.number)
+			req.Shards = append(req.Shards, r.lineage...)
 		}
 		err := f.follow(stream, f.history, req, func(u update) error {
 			if err := extendTable(f.cache, u.Update); err != nil {
@@ -162,7 +162,7 @@ func (f *feed) catchUp(ctx context.Context, r *replica) error {
 	// It stays behind the table, which must have applied whatever a replica does.
 	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
-		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
+		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.received.Load(), Shards: r.lineage}, func(u update) error {
 			if contradicts(u.Update, f.table) {
 				return errUnfitTable
 			}

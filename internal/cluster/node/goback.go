@@ -24,7 +24,7 @@ func (r *restorer) goBack(kept *wire.GetCheckpointsResponse) error {
 	why := "it has no checkpoint that this release can use"
 	switch {
 	case len(readable) > 0:
-		err := r.downloadAfter(readable, func(string) error { return r.discard() })
+		err := r.download(readable, r.feed.restores, func(string) error { return r.discard() })
 		if err == nil {
 			return nil
 		}

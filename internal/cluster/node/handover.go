@@ -57,6 +57,7 @@ func (r *replica) awaitStaged(ctx context.Context, epoch uint64) bool {
 }
 
 // awaitHandover returns nil once some replica of a shard has staged each push that was accepted by now, or the log has given that up.
+// If the shard has been split, that holds for each of those that have its range now.
 func (f *feed) awaitHandover(ctx context.Context, number uint32) error {
 	log, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
 	if err != nil {
@@ -66,14 +67,22 @@ func (f *feed) awaitHandover(ctx context.Context, number uint32) error {
 	if err != nil {
 		return err
 	}
-	keepers := layout.UpWith(number)
+	for heir := range layout.Cluster.Heirs(number) {
+		if err := f.awaitStagedOn(ctx, layout.UpWith(heir), heir, log.Head); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *feed) awaitStagedOn(ctx context.Context, keepers []*wire.Node, number uint32, epoch uint64) error {
 	if len(keepers) == 0 {
 		return fmt.Errorf("no replica of shard %d is up", number)
 	}
 	policy := hedge.Policy{Peers: len(keepers), Favourite: new(atomic.Int32), Once: true, Delay: handoverHedge, Limit: handoverTimeout}
-	_, err = hedge.Call(ctx, policy, func(ctx context.Context, i int) (*wire.AwaitStagedResponse, error) {
+	_, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (*wire.AwaitStagedResponse, error) {
 		client := wire.NewReplicasClient(f.Pool.Conn(keepers[i].Address))
-		return client.AwaitStaged(ctx, &wire.AwaitStagedRequest{Shard: number, History: f.history, Epoch: log.Head})
+		return client.AwaitStaged(ctx, &wire.AwaitStagedRequest{Shard: number, History: f.history, Epoch: epoch})
 	})
 	return err
 }

@@ -35,9 +35,10 @@ type host struct {
 	cluster string
 	number  uint32
 	dir     string
-	ctx     context.Context
-	cancel  context.CancelFunc
-	done    chan struct{}
+	descent
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
 	// open is nil while there is no replica.
 	open atomic.Pointer[replica]
 	// unrestorable is set once it is sure that neither the folder nor any checkpoint is whole.
@@ -46,7 +47,9 @@ type host struct {
 
 func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host {
 	ctx, cancel := context.WithCancel(ctx)
-	return &host{feed: f, cluster: cluster, number: number, dir: f.shardDir(number), ctx: ctx, cancel: cancel, done: make(chan struct{})}
+	h := &host{feed: f, cluster: cluster, number: number, dir: f.shardDir(number), ctx: ctx, cancel: cancel, done: make(chan struct{})}
+	h.descent = descentOf(f.assignment.Load().GetCluster(), number)
+	return h
 }
 
 // provedReplica returns the replica if there is one that may speak for the shard, or else nil.
@@ -100,7 +103,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	r := newReplica(h, engine, kept.Head)
 	r.lastLoss.Store(kept.LastLoss)
 	r.unstored.Store(kept.Renewal.GetUnstored())
-	if kept.Renewal != nil {
+	if kept.Renewal != nil || kept.SplitWaits {
 		r.askToRenew()
 	}
 	h.open.Store(r)

@@ -76,6 +76,8 @@ type Node struct {
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
+	// cuts admits one seed at a time, each of which takes a parent's memory and disk. No restore waits for them.
+	cuts *semaphore.Weighted
 
 	// table is nil while the access table is being loaded.
 	table atomic.Pointer[access.Table]
@@ -102,6 +104,7 @@ func New(config Config) *Node {
 		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
+	n.cuts = semaphore.NewWeighted(1)
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.hosted.Store(&map[uint32]*host{})

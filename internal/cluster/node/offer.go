@@ -38,7 +38,7 @@ func (n *Node) Offer(ctx context.Context, req *wire.OfferRequest) (*wire.OfferRe
 	if err != nil {
 		return nil, err
 	}
-	blobs, err := r.engine.RescueFrom(ctx, r.lenderAt(req.Lender), blobIDs(req.Blobs), r.donors(), aside.Rescued(r.dir))
+	blobs, err := r.engine.RescueFrom(ctx, r.lenderAt(req.Lender, r.number), blobIDs(req.Blobs), r.donors(), aside.Rescued(r.dir))
 	return &wire.OfferResponse{}, r.noteRescued(blobs, err)
 }
 
@@ -87,15 +87,21 @@ func (f *feed) offerIfDue(ctx context.Context, due *offerSchedule) error {
 	return f.offerNeeded(ctx, shards)
 }
 
-// formerShards returns the shards of which the process has a folder, though it doesn't hold them. A replica's own stays until dropStray succeeds.
+// formerShards returns the serving shards that overlap one of which the process has a folder, though it doesn't hold it.
+// A replica's own stays until dropStray succeeds.
 func (f *feed) formerShards() *roaring.Bitmap {
 	assignment, shards := f.assignment.Load(), roaring.New()
-	for number := range roaring.Values(roaring.Or(shardsIn(f.Dir), shardsIn(filepath.Join(f.Dir, aside.Folder)))) {
-		if assignment.Cluster.Live().Has(number) && !slices.Contains(assignment.Shards, number) {
+	for number := range roaring.Values(shardsOnDisk(f.Dir)) {
+		if !slices.Contains(assignment.Shards, number) {
 			shards.Add(number)
 		}
 	}
-	return shards
+	return assignment.Cluster.Serving().Overlapping(shards)
+}
+
+// shardsOnDisk returns those of which a process's folder has anything.
+func shardsOnDisk(dir string) *roaring.Bitmap {
+	return roaring.Or(shardsIn(dir), shardsIn(filepath.Join(dir, aside.Folder)))
 }
 
 // offerNeeded offers each blob of these shards that a damaged repository names. It goes on past a failure, and returns the first.

@@ -37,9 +37,9 @@ type relocation struct {
 	*host
 	from  *wire.Checkpoint
 	trees *tree.Store
-	// newest is the snapshot of the last page of repositories, and serving its shards.
-	newest  uint64
-	serving sharding.Layout
+	// newest is the snapshot of the last page of repositories, and live its shards.
+	newest uint64
+	live   sharding.Span
 
 	mu    sync.Mutex
 	files *shard.Relocator
@@ -80,7 +80,7 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 			return last, false, reads.Wait()
 		}
 		last = repo.Id
-		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).In(r.serving.Span).Contains(r.number) {
+		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).In(r.live).Contains(r.number) {
 			reads.Go(func() error { return r.readTree(ctx, repo, list.Epoch) })
 		}
 	}
@@ -96,7 +96,7 @@ func (r *relocation) listPinned(ctx context.Context, after uint32) (*wire.ListRe
 	if at.Epoch < r.from.Epoch {
 		return nil, fmt.Errorf("searches are at epoch %d, which doesn't follow the checkpoint's %d", at.Epoch, r.from.Epoch)
 	}
-	r.newest, r.serving = max(r.newest, at.Epoch), at.Cluster.Serving()
+	r.newest, r.live = max(r.newest, at.Epoch), at.Cluster.Live()
 	if err := r.feed.advanced.Until(ctx, func() bool { return r.feed.table.Epoch() >= at.Epoch }); err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (r *relocation) addFiles(ctx context.Context, repo *wire.Repo, epoch uint64
 		if unread != nil {
 			return unread, nil
 		}
-		if r.serving.ShardOf(file.Blob) != r.number {
+		if !r.hashes.Holds(file.Blob) {
 			continue
 		}
 		r.mu.Lock()

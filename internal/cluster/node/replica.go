@@ -118,7 +118,7 @@ func (r *replica) receive(u update) {
 		return
 	}
 	r.proved.Store(true)
-	if len(u.OnlyFor) > 0 && !slices.Contains(u.OnlyFor, r.number) {
+	if !r.isServedBy(u.Update) {
 		r.fail(fmt.Errorf("%w: entry %d is kept only for other shards", errTooOld, u.Epoch))
 		return
 	}
@@ -133,7 +133,7 @@ func (r *replica) receive(u update) {
 		r.askToRenew()
 	}
 	for i, push := range u.Accepted {
-		if u.shards[i].Contains(r.number) {
+		if _, touched := r.sliceIn(u.shards[i]); touched {
 			next.Accepted = append(next.Accepted, push)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
+	"golang.org/x/sync/semaphore"
 )
 
 var errMended = errors.New("its checkpoint was mended, and is yet to be restored")
@@ -86,8 +87,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 			return err
 		}
 	case errors.Is(r.unfit, errOvertaken) && contents != nil:
-		newer := slices.DeleteFunc(slices.Clone(list), func(c *wire.Checkpoint) bool { return c.Epoch <= contents.Epoch || kept.Renewal.Spoils(c) })
-		if err := r.download(newer); err != nil {
+		if err := r.restoreFrom(newerThan(contents.Epoch, kept)); err != nil {
 			slog.Warn("can't restore the newer checkpoint", "shard", r.number, "error", err)
 		}
 		return nil
@@ -101,7 +101,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 			return err
 		}
 	}
-	if len(list) == 0 {
+	if len(list)+len(kept.Seeds) == 0 {
 		return r.discard() // The whole log is still there.
 	}
 	// If a restored replica goes bad too, the fault may be in the newest checkpoint.
@@ -109,7 +109,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		list = slices.Clone(list)
 		slices.Reverse(list)
 	}
-	err := r.download(list)
+	err := r.restoreFrom(list, kept.Seeds)
 	switch {
 	case errors.Is(err, objstore.ErrUnread) && kept.LogFloor == 0 && contents == nil:
 		return r.discard()
@@ -117,6 +117,8 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		return err
 	case kept.LogFloor == 0:
 		return r.discard()
+	case len(kept.Seeds) > 0:
+		return err // Its parent is repaired or salvaged, and gives a new seed.
 	case r.beyondMending != kept.List[0].Id && aside.Has(r.dir):
 		unmended := r.mendFromSpares(kept)
 		if !errors.Is(unmended, shard.ErrDamaged) {
@@ -136,13 +138,12 @@ func (h *host) removeLeftovers() error {
 
 // spares returns the folders that may have what the store's checkpoints have lost. A replica that had
 // applied lost entries is of no use as it stands, but most of its files are older than those.
-func (h *host) spares() []string { return withDonors(h.dir) }
+func (h *host) spares() []string {
+	return append([]string{h.dir}, h.donors()...)
+}
 
-// download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
-func (r *restorer) download(list []*wire.Checkpoint) error { return r.downloadAfter(list, r.rescue) }
-
-// downloadAfter is download, with another step than rescue before the folder is replaced.
-func (r *restorer) downloadAfter(list []*wire.Checkpoint, rescue func(replacement string) error) error {
+// download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't. prepare is as for checkpoint.ReplaceAfter.
+func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, prepare func(whole string) error) error {
 	if len(list) == 0 {
 		return nil
 	}
@@ -150,12 +151,12 @@ func (r *restorer) downloadAfter(list []*wire.Checkpoint, rescue func(replacemen
 	if err := r.feed.advanced.Until(r.ctx, func() bool { return r.feed.table.Epoch() >= newest }); err != nil {
 		return err
 	}
-	if err := r.feed.restores.Acquire(r.ctx, 1); err != nil {
+	if err := lane.Acquire(r.ctx, 1); err != nil {
 		return err
 	}
-	defer r.feed.restores.Release(1)
+	defer lane.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, rescue)
+	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, prepare)
 	if len(bad) == 0 {
 		return err
 	}
@@ -182,7 +183,7 @@ func (r *restorer) awaitRepair(tried *wire.GetCheckpointsResponse, took time.Dur
 		if err != nil {
 			return err
 		}
-		if len(kept.List) == 0 || kept.List[0].Id != tried.List[0].Id {
+		if newestSources(kept) != newestSources(tried) {
 			r.strandedSince = time.Time{}
 			r.unrestorable.Store(false)
 			break

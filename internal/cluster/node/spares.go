@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -10,8 +11,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// donors returns the folders beside the replica's that may have content which it lacks.
-func (h *host) donors() []string { return donorsOf(h.dir) }
+// donors returns the folders beside the replica's, and those of its ancestors and halves, that may have content which it lacks.
+func (h *host) donors() []string {
+	return append(donorsOf(h.dir), h.relativesFolders(filepath.Dir(h.dir))...)
+}
 
 func donorsOf(dir string) []string { return append(aside.Places(dir), aside.Rescued(dir)) }
 

@@ -36,6 +36,8 @@ var errFull = errors.New("earlier pushes have yet to be written to the disk")
 // staging is one push on its way into one replica.
 type staging struct {
 	push *wire.Push
+	// slice is the shard under which its bundles have the replica's part.
+	slice uint32
 	// mayBeOnDisk says that the folder may have staged it before the replica was opened.
 	mayBeOnDisk bool
 	// ctx ends when it is staged, or abandoned because its repository was deleted.
@@ -74,7 +76,7 @@ func (r *replica) stage(pushes []*wire.Push) {
 	aging := sched.WithUrgency(r.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
 	small := map[string][]share{}
 	for _, push := range pushes {
-		s := &staging{push: push, mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
+		s := &staging{push: push, slice: r.sliceOf(push), mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
@@ -133,7 +135,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		if r.engine.IsFull() {
 			return errFull
 		}
-		slice, err := r.fetch(ctx, shares[0].ref, failures, timeout)
+		slice, err := r.fetch(ctx, shares[0], failures, timeout)
 		r.noteRead(unread, shares[0].ref.Object, err)
 		if err != nil {
 			failures++
@@ -172,7 +174,7 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool) error {
 	defer r.changed.Fire()
 	ops := map[uint32][]*wire.Op{}
-	for _, op := range slice.Ops {
+	for _, op := range r.ownOps(shares[0].slice, slice.Ops) {
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
 	for _, s := range shares {
@@ -234,22 +236,25 @@ func (n *Node) keepSlices(stored []*wire.StoredSlice) {
 }
 
 // fetch returns this shard's slice of a bundle. Each attempt asks the next feeder.
-func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, attempt int, timeout time.Duration) (*wire.Slice, error) {
-	if data, ok := r.feed.delivered.Take(wire.SliceKey{Object: ref.Object, Shard: r.number}); ok {
+func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout time.Duration) (*wire.Slice, error) {
+	ref := part.ref
+	if data, ok := r.feed.delivered.Take(wire.SliceKey{Object: ref.Object, Shard: part.slice}); ok {
 		return bundle.DecodeSlice(ref, data)
 	}
 	slicesFetched.Inc()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	feeders := r.feed.feeders
-	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: r.number})
+	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: part.slice})
 	data := resp.GetData()
 	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
-		data, err = r.readOwnStore(ctx, ref)
+		data, err = r.readOwnStore(ctx, ref, part.slice)
 	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
+	case len(data) == 0 && len(part.push.Bundles) == 1:
+		return nil, fmt.Errorf("bundle %s lacks a slice that its push names: %w", ref.Object, errUnreadable)
 	case len(data) == 0:
 		return &wire.Slice{}, nil
 	}

@@ -27,8 +27,10 @@ const (
 	longestDropPause = 30 * time.Second
 )
 
-func (n *Node) shardDir(shard uint32) string {
-	return filepath.Join(n.Dir, shardPrefix+strconv.Itoa(int(shard)))
+func (n *Node) shardDir(shard uint32) string { return shardDirIn(n.Dir, shard) }
+
+func shardDirIn(dir string, shard uint32) string {
+	return filepath.Join(dir, shardPrefix+strconv.Itoa(int(shard)))
 }
 
 // shardOfFolder takes the name of a shard's folder, or of one that was made beside it or set aside.

@@ -38,8 +38,8 @@ var errOnlyUnread = errors.New("the store fails for this bundle alone")
 
 // readOwnStore is for a slice that a feeder calls damaged, or keeps failing to give. That feeder's store may be
 // the wrong one, so a replica gives a push up only on the word of the store that it can prove.
-func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef) ([]byte, error) {
-	data, err := bundle.ReadAlone(ctx, r.feed.Store, ref, r.number)
+func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef, slice uint32) ([]byte, error) {
+	data, err := bundle.ReadAlone(ctx, r.feed.Store, ref, slice)
 	switch {
 	case err == nil:
 		return data, nil
@@ -170,7 +170,7 @@ func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
 		return nil
 	}
 	applied := r.applied.Load()
-	if slices.ContainsFunc(kept.List, func(c *wire.Checkpoint) bool { return c.Epoch > applied && !kept.Renewal.Spoils(c) }) {
+	if own, seeds := newerThan(applied, kept); len(own)+len(seeds) > 0 {
 		r.fail(errOvertaken)
 		return nil
 	}

@@ -89,10 +89,11 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	if err != nil || missing.Validate() != nil {
 		return errCursor("is malformed")
 	}
-	if !j.begin.Cluster.Serving().HasAll(missing) {
+	serving := j.begin.Cluster.Serving()
+	if !serving.HasHadAll(missing) {
 		return errCursor("is malformed")
 	}
-	j.gaps.missing = roaring.Or(j.gaps.missing, missing)
+	j.gaps.missing = roaring.Or(j.gaps.missing, serving.Overlapping(missing)) // A shard may have been split since.
 	j.gaps.outOfBudget = cursor.OutOfBudget
 	j.rankedAt = cursor.RankedAt
 	return nil

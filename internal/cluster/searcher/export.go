@@ -88,6 +88,9 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if req.Cursor != "" && !s.Signer.Signed(admission(req.Query, state), state.Signature) {
 		return nil, errCursor("was not made by this cluster")
 	}
+	if state.Switched > j.begin.Cluster.GetSplits().GetSwitched() {
+		return nil, errCursor("is malformed")
+	}
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
@@ -96,6 +99,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
 	if req.Cursor == "" {
+		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
 		if err := e.checkAffordable(ctx); err != nil {
 			return nil, err
 		}
@@ -110,11 +114,12 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 }
 
 // drainAll works through the runs of shards. They go by number, so that they are the same for every request.
+// A shard that has been split since the first leaves its place in a run to its descendants.
 func (e *export) drainAll(ctx context.Context) error {
 	var runs [exportRuns][]uint32
-	serving := e.begin.Cluster.Serving()
+	first := e.begin.Cluster.LayoutAfter(e.state.Switched)
 	for _, shard := range e.shards {
-		run := serving.Index(shard) / (serving.Len()/exportRuns + 1)
+		run := first.Index(first.Covering(shard)) / (first.Len()/exportRuns + 1)
 		if !e.gaps.missing.Contains(shard) {
 			runs[run] = append(runs[run], shard)
 		}

@@ -199,6 +199,9 @@ func (s *Searcher) lookUp(ctx context.Context, at wire.Point, ids []blob.ID, req
 		shard := at.Cluster.Serving().ShardOf(id)
 		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
 		asked = append(asked, shard)
+		if req.Anywhere && at.Cluster.IsSplitting(shard) {
+			req.Wants = append(req.Wants, &wire.Want{Shard: at.Cluster.OtherHolder(id), Blob: id[:]})
+		}
 	}
 	resp, _ := s.Shards.Lookup(ctx, req, 0)
 	found = make(map[blob.ID]*wire.Found, len(resp.GetFound()))

@@ -340,6 +340,9 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 				return nil, err
 			}
 			info := c.Info(doc)
+			if s.isOtherHalfs(info.ID) {
+				continue
+			}
 			d := keptDoc{info.Key, uint32(i), doc, info.Grammars}
 			spans = snap.stack.Find(d.key.ID, spans)
 			if c.Outdated() {

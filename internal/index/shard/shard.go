@@ -95,6 +95,9 @@ type Shard struct {
 	auditDue   bool      // blobs may have lost their last location
 	holds      int       // see HoldContent
 
+	// keepsOnly is set while Cut has the shard. Merges then drop all other blobs.
+	keepsOnly func(blob.ID) bool
+
 	lastSave *manifestFile // under saving
 	pushed   atomic.Int64  // see Saved.Pushed
 	searched atomic.Bool

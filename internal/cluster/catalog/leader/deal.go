@@ -17,13 +17,14 @@ func (p *planner) first() {
 	for index := 1; index < p.want; index++ {
 		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
 	}
-	// If one machine has over 1/p.want of the processes, runs would leave some of them idle for good.
-	lopsided := p.largestMachine()*p.want > len(p.open)
+	// If a machine or a zone has more processes than replicas are due to it, runs would leave some of them idle for good.
+	machine, zone := p.largest(func(n *node) string { return n.logged.Machine }), p.largest(func(n *node) string { return n.zone })
+	lopsided := machine*p.want > len(p.open) || zone*p.want > len(p.open)*p.mostInZone
 	for shard := range shards.All() {
 		var nodes []*node
 		for index := range p.want {
 			n := order[(index*shards.Len()+shards.Index(shard))*len(order)/(p.want*shards.Len())]
-			if lopsided || sharesMachine(n, nodes) {
+			if lopsided || !p.mayJoin(n, nodes) {
 				n = p.roomiest(nodes)
 			}
 			if n != nil {
@@ -35,24 +36,26 @@ func (p *planner) first() {
 	}
 }
 
-// largestMachine returns the most open processes on one machine.
-func (p *planner) largestMachine() (most int) {
+// largest returns the most open processes in one place.
+func (p *planner) largest(placeOf func(*node) string) (most int) {
 	processes := map[string]int{}
 	for _, n := range p.open {
-		processes[n.logged.Machine]++
-		most = max(most, processes[n.logged.Machine])
+		processes[placeOf(n)]++
+		most = max(most, processes[placeOf(n)])
 	}
 	return most
 }
 
-// interleave reorders nodes that are sorted by machine. It takes the machines in blocks of spread,
+// interleave reorders nodes that are sorted by zone and machine. It takes each zone's machines in blocks of spread,
 // and alternates among those of a block. One machine's twins are then on that many machines, which
 // share its load when it is lost.
 func interleave(nodes []*node) {
 	type seat struct{ block, ordinal int }
 	seats := map[*node]seat{}
 	for i, machine, ordinal := 0, 0, 0; i < len(nodes); i, ordinal = i+1, ordinal+1 {
-		if i > 0 && nodes[i].logged.Machine != nodes[i-1].logged.Machine {
+		if i > 0 && nodes[i].logged.Zone != nodes[i-1].logged.Zone {
+			machine, ordinal = (machine/spread+1)*spread, 0
+		} else if i > 0 && nodes[i].logged.Machine != nodes[i-1].logged.Machine {
 			machine, ordinal = machine+1, 0
 		}
 		seats[nodes[i]] = seat{machine / spread, ordinal}
@@ -62,10 +65,15 @@ func interleave(nodes []*node) {
 	})
 }
 
-// roomiest returns the open node with the fewest replicas that shares no machine with others, or nil.
+// mayJoin reports whether a node may have a shard's next replica, beside those on others.
+func (p *planner) mayJoin(n *node, others []*node) bool {
+	return !sharesMachine(n, others) && countInZone(n.zone, others) < p.mostInZone
+}
+
+// roomiest returns the least full of the open nodes that may join others, or nil.
 func (p *planner) roomiest(others []*node) (best *node) {
 	for _, n := range p.open {
-		if (best == nil || n.load < best.load) && !sharesMachine(n, others) {
+		if (best == nil || n.fullness(1) < best.fullness(1)) && p.mayJoin(n, others) {
 			best = n
 		}
 	}

@@ -57,6 +57,8 @@ type Leader struct {
 	lastOutage time.Time
 	// withoutRoom counts the shards for which the last plan found no process to build a replica on.
 	withoutRoom uint32
+	// splitObstacle is what kept the last plan from the next step of a split.
+	splitObstacle wire.SplitObstacle
 }
 
 // mark records how far the log had come by some time, on this process's
@@ -64,9 +66,11 @@ type Leader struct {
 type mark struct {
 	at            time.Time
 	head, visible uint64
+	// switched is as in wire.Splits.
+	switched uint32
 }
 
-// markEvery keeps two hours of marks under 3 MB.
+// markEvery keeps two hours of marks under 4 MB.
 const markEvery = 100 * time.Millisecond
 
 // New returns a Leader that has yet to take office.
@@ -81,7 +85,7 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 		l.renewExports(now)
 	}
 	if n := len(l.marks); n == 0 || now.Sub(l.marks[n-1].at) >= markEvery {
-		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
+		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible, meta.Cluster.GetSplits().GetSwitched()})
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
 	l.noteExports(now, meta.ExportPins)
@@ -121,7 +125,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Visible: s.visible(), Nodes: s.nodeChanges()}
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
 		l.lastPlan = now
-		batch.Placements, batch.ForgetNodes = s.plan()
+		batch.Placements, batch.ForgetNodes, batch.Splits = s.plan(v)
 		if len(v.Map().Placements) == 0 && len(batch.Placements) > 0 {
 			batch.Placements = batch.Placements[v.Dealt():]
 		}
@@ -131,7 +135,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+		batch.Splits != nil || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 

@@ -24,19 +24,30 @@ func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32
 	troubled := map[uint32]bool{}
 	for _, n := range s.roster.nodes {
 		for _, shard := range n.troubled {
-			if s.roster.placed.Span().Has(shard) {
+			// What a parent has lost is judged with each of its halves.
+			if s.roster.placed.Span().Has(shard) && shard >= s.meta.Cluster.GetSplits().GetBegun() {
 				troubled[shard] = true
 			}
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(troubled)) {
-		unreadable, unrestorable := s.agreed(shard, v.GivenUp)
-		if unrestorable && !v.Renewal(&shard).GetLost() {
-			shards = append(shards, shard)
+		holders := s.holdersOf(shard)
+		unreadable, unrestorable := s.agreed(v.GivenUp, holders...)
+		if unrestorable && !v.Renewal(&holders[0]).GetLost() && !slices.Contains(shards, holders[0]) {
+			shards = append(shards, holders[0])
 		}
 		pushes = append(pushes, unreadable...)
 	}
 	return fitInEntry(pushes), shards[:min(len(shards), maxLosses)]
+}
+
+// holdersOf returns the shards that have all of one's range: its parent while that is live, and itself. Either can go on
+// without the other, so data is lost only if both say so. It is then the parent that is salvaged, and gives a new seed.
+func (s *survey) holdersOf(shard uint32) []uint32 {
+	if parent, ok := s.meta.Cluster.LiveParent(shard); ok {
+		return []uint32{parent, shard}
+	}
+	return []uint32{shard}
 }
 
 // fitInEntry returns the first pushes, each once, though many shards have reported it.
@@ -55,23 +66,25 @@ func fitInEntry(pushes []*wire.LostPush) (some []*wire.LostPush) {
 	return some
 }
 
-// agreed returns the pushes that a shard must go on without, or else whether none of its replicas can be restored.
-func (s *survey) agreed(shard uint32, givenUp func(*wire.LostPush) bool) (unreadable []*wire.LostPush, unrestorable bool) {
+// agreed returns the pushes that the holders of a range must go on without, or else whether none of their replicas can be restored.
+func (s *survey) agreed(givenUp func(*wire.LostPush) bool, holders ...uint32) (unreadable []*wire.LostPush, unrestorable bool) {
 	var stuck []*wire.ReplicaReport
-	for _, n := range s.roster.placed.At(shard) {
-		replica := n.replicas[shard]
-		switch {
-		case s.lost(n):
-		case s.silence(n) >= quietAfter || !slices.Contains(n.troubled, shard):
-			return nil, false
-		case replica == nil:
-			unrestorable = true
-		default:
-			left := slices.DeleteFunc(slices.Clone(replica.Unreadable), givenUp)
-			if len(left) == 0 {
-				return nil, false // It is about to go on.
+	for _, shard := range holders {
+		for _, n := range s.roster.placed.At(shard) {
+			replica := n.replicas[shard]
+			switch {
+			case s.lost(n):
+			case s.silence(n) >= quietAfter || !slices.Contains(n.troubled, shard):
+				return nil, false
+			case replica == nil:
+				unrestorable = true
+			default:
+				left := slices.DeleteFunc(slices.Clone(replica.Unreadable), givenUp)
+				if len(left) == 0 {
+					return nil, false // It is about to go on.
+				}
+				stuck = append(stuck, &wire.ReplicaReport{Applied: replica.Applied, Unreadable: left})
 			}
-			stuck = append(stuck, &wire.ReplicaReport{Applied: replica.Applied, Unreadable: left})
 		}
 	}
 	if len(stuck) == 0 {

@@ -52,7 +52,7 @@ func TestDataIsLostOnlyIfEveryReplicaSaysSo(t *testing.T) {
 			now := f.now.Add(c.twinSilent)
 			f.leader.Report(now, c.own)
 
-			unreadable, lost := (&survey{Leader: f.leader, now: now, meta: f.meta}).agreed(0, func(push *wire.LostPush) bool { return push.Seq == givenUp })
+			unreadable, lost := (&survey{Leader: f.leader, now: now, meta: f.meta}).agreed(func(push *wire.LostPush) bool { return push.Seq == givenUp }, 0)
 			var seqs []uint64
 			for _, push := range unreadable {
 				seqs = append(seqs, push.Seq)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,21 +24,27 @@ func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 //
 //  1. Shards with no replica that is up, to any process that can begin now.
 //  2. Other shards that are short of replicas, each to the process that suits it best, even if that means waiting.
-//  3. Once no shard waits: stand-ins go home. A replica that was rebuilt remembers whose it was, so when lost
+//  3. The next steps of splits (split.go).
+//  4. Once no shard waits: stand-ins go home. A replica that was rebuilt remembers whose it was, so when lost
 //     machines return, in any order, the layout becomes what it was.
-//  4. Moves that even the load, and then moves that join runs (runs.go).
+//  5. Moves that even the load, and then moves that join runs (runs.go).
 //
 // Only a settled shard moves, and a move names the replica that is leaving, which counts as gone from then on.
 // So moves are independent of each other, and one shard that is stuck holds back no other.
 //
-// Each limit on where a replica may go has one place: mayTake for machines and disks, and
-// fairShare and isFuller for load. outage.go says when a process counts as lost.
+// Each limit on where a replica may go has one place: mayTake for machines and disks, zones.go for
+// zones, and load.go for load. outage.go says when a process counts as lost.
 type planner struct {
 	*survey
-	// open lists the nodes that are up and not drained, by machine and name, and hosts those of them that took more as the round began.
+	// open lists the nodes that are up and not drained, by zone, machine and name, and hosts those of them that took more as the round began.
 	open, hosts []*node
-	// want is the number of replicas, or of machines if that is less.
-	want int
+	// openCapacity is the sum of the open nodes'.
+	openCapacity float64
+	// want is the number of replicas, or as many as the machines and zones have room for. A zone may hold mostInZone of them.
+	want, mostInZone int
+	// serving is the cluster's, and smallestShare the part of all hashes that its last shard has.
+	serving       sharding.Layout
+	smallestShare float64
 	// replicaBytes is the size of the largest replica. Hashing makes all about as large.
 	replicaBytes uint64
 	// sets is the map's placement, with this round's changes.
@@ -81,7 +89,7 @@ func (r replicaSet) standInOn(n *node) *wire.StandIn {
 	return nil
 }
 
-func (s *survey) plan() (placements []*wire.Placement, forget []string) {
+func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []string, splits *wire.Splits) {
 	outage := s.isOutage()
 	if outage {
 		s.lastOutage = s.now
@@ -89,17 +97,19 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 	p := s.newPlanner()
 	p.withoutRoom = 0
 	if len(p.open) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if p.sets.Len() == 0 {
 		if len(p.open) >= s.config.MinNodes {
 			p.first()
 		}
-		return p.changes, nil
+		return p.changes, nil, nil
 	}
 	p.repair()
+	splits = p.split(v)
+	p.holdSplitting()
 	if p.waiting {
-		return p.changes, nil
+		return p.changes, nil, splits
 	}
 	if !outage {
 		p.sendHome()
@@ -110,7 +120,7 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 			forget = append(forget, n.name)
 		}
 	}
-	return p.changes, forget
+	return p.changes, forget, splits
 }
 
 func (s *survey) newPlanner() *planner {
@@ -120,10 +130,11 @@ func (s *survey) newPlanner() *planner {
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
 		disks[logged.Machine] = cmp.Or(disks[logged.Machine], &disk{})
-		n.usage = usage{disk: disks[logged.Machine]}
+		n.usage = usage{disk: disks[logged.Machine], zone: logged.FailureDomain(), capacity: logged.Capacity()}
 		n.isOpen = !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter
 		if n.isOpen {
 			p.open = append(p.open, n)
+			p.openCapacity += n.capacity
 		}
 		if !logged.Draining && !s.lost(n) {
 			machines[logged.Machine] = true
@@ -132,7 +143,10 @@ func (s *survey) newPlanner() *planner {
 			p.replicaBytes = max(p.replicaBytes, replica.IndexBytes)
 		}
 	}
-	p.want = min(int(s.meta.Cluster.GetReplicas()), len(machines))
+	replicas, zones := int(s.meta.Cluster.GetReplicas()), topology.ZonesOf(s.roster.layout.Nodes)
+	p.want, p.mostInZone = min(zones.Room(replicas), len(machines)), zones.Most(replicas)
+	p.serving = s.meta.Cluster.Serving()
+	p.smallestShare = p.serving.SmallestShare()
 	sets := make([]replicaSet, p.sets.Len())
 	for i, placement := range s.roster.layout.Placements {
 		shard := placement.Shard
@@ -146,9 +160,21 @@ func (s *survey) newPlanner() *planner {
 			n.busySince = s.now
 		}
 	}
-	slices.SortStableFunc(p.open, func(a, b *node) int { return cmp.Compare(a.logged.Machine, b.logged.Machine) })
+	slices.SortStableFunc(p.open, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.logged.Zone, b.logged.Zone), cmp.Compare(a.logged.Machine, b.logged.Machine))
+	})
 	p.hosts = slices.DeleteFunc(slices.Clone(p.open), func(n *node) bool { return !p.takesMore(n) })
 	return p
+}
+
+// holdSplitting keeps the shards of open splits from moving, except for a repair.
+func (p *planner) holdSplitting() {
+	cluster := p.meta.Cluster
+	for parent := cluster.Splits.GetRetired(); parent < cluster.Splits.GetBegun(); parent++ {
+		for shard := range cluster.Live().Relatives(parent) {
+			p.sets.At(shard).settled = false
+		}
+	}
 }
 
 // nodesOf returns a shard's replicas, or none if there is no such shard.
@@ -161,7 +187,7 @@ func (p *planner) nodesOf(shard uint32) []*node {
 
 // add gives a shard a new replica, which stands in for the home of role if there is one.
 func (p *planner) add(shard uint32, n *node, role *wire.StandIn) {
-	n.load++
+	n.load += p.sizeOf(shard)
 	n.restoring++
 	n.disk.replicas++
 	n.disk.incoming++

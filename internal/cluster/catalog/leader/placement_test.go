@@ -68,7 +68,7 @@ func (f *farm) round() (changed bool) {
 			f.leader.Report(f.now, report)
 		}
 	}
-	changes, forget := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+	changes, forget, _ := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan(nil)
 	for _, p := range changes {
 		if int(p.Shard) == len(f.layout.Placements) {
 			f.layout.Placements = append(f.layout.Placements, p)
@@ -280,7 +280,7 @@ func BenchmarkPlanInAnOutage(b *testing.B) {
 	f.layout = &wire.Map{Cluster: f.layout.Cluster, Nodes: f.layout.Nodes, Placements: placed}
 	f.leader.roster.follow(f.layout)
 	for b.Loop() {
-		changes, _ := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+		changes, _, _ := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan(nil)
 		require.NotEmpty(b, changes)
 	}
 }
@@ -290,6 +290,6 @@ func BenchmarkPlanAtRest(b *testing.B) {
 	f.add(slices.Repeat([]int{1}, 1000)...)
 	f.settle(2)
 	for b.Loop() {
-		(&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+		(&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan(nil)
 	}
 }

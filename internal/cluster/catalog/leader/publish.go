@@ -73,15 +73,36 @@ func (progress staging) grace(took time.Duration) time.Duration {
 // progress returns the least that any of a push's shards has made. One with no
 // replica in sync is missing anyway, and holds nothing back unless it is catching up.
 func (s *survey) progress(push *state.Pending) staging {
-	least := staged
-	for _, shard := range push.Shards {
-		replicas := s.synced.At(shard).reports
-		if len(replicas) == 0 {
-			replicas = s.catchingUp(shard)
+	least, live, serving := staged, s.synced.Span(), s.meta.Cluster.Serving()
+	for _, sliced := range push.Shards {
+		for shard := range live.Relatives(sliced) {
+			replicas := s.synced.At(shard).reports
+			if !serving.Has(shard) {
+				least = min(least, progressAsTwin(replicas, push))
+				continue
+			}
+			if len(replicas) == 0 {
+				replicas = s.catchingUp(shard)
+			}
+			least = min(least, progressOn(replicas, push))
+			if least == unstaged {
+				return unstaged
+			}
 		}
-		least = min(least, progressOn(replicas, push))
-		if least == unstaged {
-			break
+	}
+	return least
+}
+
+// progressAsTwin is progressOn for a shard in a split that searches don't ask. It is waited for
+// as a twin is, so that it keeps up, but never without end.
+func progressAsTwin(replicas []*wire.ReplicaReport, push *state.Pending) staging {
+	least := staged
+	for _, replica := range replicas {
+		switch stateOf(replica, push) {
+		case wire.PushState_UNDER_WAY:
+			return twinUnderWay
+		case wire.PushState_FAILING:
+			least = twinHindered
 		}
 	}
 	return least
@@ -151,7 +172,8 @@ func reportsAny(replica *wire.ReplicaReport, wanted wire.PushState) bool {
 // visible returns the newest epoch at which searches won't have to wait for the log.
 func (s *survey) visible() uint64 {
 	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
-	for _, shard := range s.synced.All() {
+	serving := s.meta.Cluster.Serving()
+	for number, shard := range s.synced.All() {
 		replicas, standing := shard.reports, shard.standing
 		var best uint64
 		for _, replica := range replicas {
@@ -159,7 +181,9 @@ func (s *survey) visible() uint64 {
 		}
 		// A shard that is already behind the visible epoch is missing, whatever is decided here.
 		if standing == unheard || best >= s.meta.Visible {
-			everyShard = min(everyShard, best)
+			if serving.Has(number) { // Any other is like a twin.
+				everyShard = min(everyShard, best)
+			}
 			for _, replica := range replicas {
 				everyReplica = min(everyReplica, replica.GetApplied())
 			}

@@ -60,6 +60,7 @@ func (p *planner) keepers(shard uint32) []*node {
 			keep = append(keep, n)
 		}
 	}
+	keep = p.withinZones(set, keep)
 	for len(keep) > int(p.meta.Cluster.Replicas) {
 		i := set.surplus(keep)
 		keep = slices.Delete(keep, i, i+1)
@@ -101,11 +102,11 @@ func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
 // for a busy node is better than filling a fuller one and moving the replica again, unless answers lack the shard.
 func (p *planner) replacement(shard uint32) *node {
 	if p.isMissing(shard) {
-		if idle := p.bestHost(shard, func(n *node) bool { return !n.isBusy() && p.mayTake(n, shard) }); idle != nil {
+		if idle := p.bestHost(shard, func(n *node) bool { return !n.isBusy() && p.mayTake(n, shard, nil) }); idle != nil {
 			return idle
 		}
 	}
-	best := p.bestHost(shard, func(n *node) bool { return p.mayTake(n, shard) })
+	best := p.bestHost(shard, func(n *node) bool { return p.mayTake(n, shard, nil) })
 	if best == nil {
 		p.withoutRoom++
 		return nil
@@ -123,13 +124,13 @@ func (p *planner) sendHome() {
 		for _, standIn := range set.standIns {
 			from, home := p.roster.nodes[standIn.Node], p.roster.nodes[standIn.Home]
 			switch {
-			case from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard):
+			case from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard, from):
 			case set.settled && !home.isBusy():
 				p.move(shard, from, home)
 			default:
 				// Balancing must not fill the place that this replica is about to take.
-				home.load++
-				from.load--
+				home.load += p.sizeOf(shard)
+				from.load -= p.sizeOf(shard)
 				set.settled = false
 			}
 		}

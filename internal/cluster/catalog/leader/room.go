@@ -14,9 +14,12 @@ const (
 type usage struct {
 	// held lists, in order, its shards as the round began.
 	held []uint32
-	// load counts its replicas that are to stay, and restoring all that don't serve yet.
+	// load is that of its replicas that are to stay, and restoring counts all that don't serve yet.
 	load, restoring int
-	// guests counts the stand-ins in its load, as the round began, whose homes may return.
+	// capacity and zone are its wire.Node's Capacity and FailureDomain.
+	capacity float64
+	zone     string
+	// guests is the load of its stand-ins, as the round began, whose homes may return.
 	guests int
 	// isOpen says that it is up, and not drained.
 	isOpen bool
@@ -44,19 +47,19 @@ func (p *planner) count(shard uint32) {
 	set := p.sets.At(shard)
 	set.keep = p.keepers(shard)
 	for _, n := range set.keep {
-		n.load++
-		n.guests += p.mobility(n, shard)
+		n.load += p.sizeOf(shard)
+		n.guests += p.sizeOf(shard) * p.mobility(n, shard)
 	}
 }
 
 // isBusy reports whether a node is building all that it may.
 func (u *usage) isBusy() bool { return u.restoring >= maxRestores }
 
-// mayTake reports whether a node may be given a replica of a shard, once it isn't busy.
-func (p *planner) mayTake(n *node, shard uint32) bool {
+// mayTake reports whether a node may be given a replica of a shard, once it isn't busy. In a move, leaving is the node that gives it up.
+func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
 	// A lost process doesn't bar its machine's others.
 	isRival := func(other *node) bool { return other.disk == n.disk && !p.lost(other) }
-	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.takesMore(n)
+	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.zoneAllows(n, shard, leaving) && p.takesMore(n)
 }
 
 // takesMore reports whether a node may be given any replica. One that finishes nothing isn't waited for without end.
@@ -74,9 +77,3 @@ func (p *planner) hasRoom(n *node, replicas uint64) bool {
 func sharesMachine(n *node, others []*node) bool {
 	return slices.ContainsFunc(others, func(other *node) bool { return other.logged.Machine == n.logged.Machine })
 }
-
-// fairShare is the number of replicas on each open node when all are even, rounded down.
-func (p *planner) fairShare() int { return p.sets.Len() * p.want / len(p.open) }
-
-// isFuller reports whether a move between nodes of these loads would leave the second below the first's. So such moves come to an end.
-func isFuller(from, to int) bool { return to+1 < from }

@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -44,6 +45,8 @@ type node struct {
 	standing standing
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
+	// chargedUs and busyUs are as in its report.
+	chargedUs, busyUs uint64
 	// usage is worked out anew for each round of placement.
 	usage
 	// busySince is when it last had fewer than maxRestores replicas to build as a round began.
@@ -87,6 +90,7 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.excused, n.freeBytes = 0, report.FreeBytes
+	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
@@ -183,13 +187,21 @@ func (s *survey) nodeChanges() (changes []*wire.Node) {
 		case was == nil && down:
 			delete(s.roster.nodes, name)
 		case was != nil && down && !was.Down:
-			changes = append(changes, &wire.Node{Name: name, Machine: was.Machine, Address: was.Address, Down: true})
-		case is != nil && !down && (was == nil || was.Down || was.Machine != is.Machine || was.Address != is.Address):
-			changes = append(changes, &wire.Node{Name: name, Machine: is.Machine, Address: is.Address})
+			silent := proto.CloneOf(was)
+			silent.Down = true
+			changes = append(changes, silent)
+		case is != nil && !down && (was == nil || was.Down || !isDescribedAs(was, is)):
+			changes = append(changes, proto.CloneOf(is))
 		}
 	}
 	slices.SortFunc(changes, func(a, b *wire.Node) int { return byName(s.roster.nodes[a.Name], s.roster.nodes[b.Name]) })
 	return changes
+}
+
+// isDescribedAs reports whether the map has all that a process says of itself.
+func isDescribedAs(logged, reported *wire.Node) bool {
+	return logged.Machine == reported.Machine && logged.Address == reported.Address &&
+		logged.Zone == reported.Zone && logged.Cores == reported.Cores && logged.Weight == reported.Weight
 }
 
 // Status describes the cluster. Sizes are of one replica of each shard.
@@ -204,10 +216,12 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	status.Mirrors = v.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
+	status.SplitObstacle = l.splitObstacle
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
-		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version, Format: l.roster.node(n.Name).format}
+		heard := l.roster.node(n.Name)
+		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
 	}
 	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64
@@ -220,6 +234,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		for _, n := range serving {
 			byNode[n.name].Serving++
 			reports = append(reports, n.replicas[shard])
+		}
+		if !meta.Cluster.Serving().Has(shard) {
+			continue
 		}
 		for _, n := range s.withoutCover(serving) {
 			byNode[n.name].ServingAlone++
@@ -262,6 +279,7 @@ func addShard(status *wire.ClusterStatus, serving []*wire.ReplicaReport) {
 	if slices.ContainsFunc(serving, (*wire.ReplicaReport).GetMerging) {
 		status.Merging++
 	}
+	status.LargestShardBytes = max(status.LargestShardBytes, serving[0].ContentBytes)
 	status.Blobs += serving[0].Blobs
 	status.ContentBytes += serving[0].ContentBytes
 	status.IndexBytes += serving[0].IndexBytes

@@ -8,8 +8,13 @@ import (
 // A search makes one call for each run of neighbouring shards that a process holds.
 // So repairs and moves go where they lengthen a run, and break as few as they can.
 
-// maxMoves bounds the work of one round of balancing, each move of which looks at every shard.
-const maxMoves = 128
+const (
+	// maxMoves bounds the work of one round of balancing, each move of which looks at every shard.
+	maxMoves = 128
+	// A small zone's processes are fuller than the others for good. So once maxUnfilled machines
+	// of a zone have found no replica to take, the round doesn't look for its fuller ones.
+	maxUnfilled = 4
+)
 
 // neighbours returns how many of the two shards beside one a node holds, and is to keep.
 func (p *planner) neighbours(n *node, shard uint32) (count int) {
@@ -37,18 +42,19 @@ func (p *planner) distance(n *node, shard uint32) int {
 func apart(a, b uint32) int { return int(max(a, b) - min(a, b)) }
 
 // bestHost returns which of the suitable nodes should build a replica, or nil. That is one
-// below its share in which it continues a run, or else the nearest of those with the fewest replicas.
+// below its share in which it continues a run, or else the nearest of those that it leaves least full.
 func (p *planner) bestHost(shard uint32, suits func(*node) bool) (best *node) {
 	for _, n := range p.nodesOf(shard - 1) {
-		if n.load < p.fairShare() && suits(n) {
+		if n.load < p.fairShare(n) && suits(n) {
 			return n
 		}
 	}
+	size := p.sizeOf(shard)
 	for _, n := range p.hosts {
-		if best != nil && n.load > best.load || !suits(n) {
+		if best != nil && n.fullness(size) > best.fullness(size) || !suits(n) {
 			continue
 		}
-		if best == nil || n.load < best.load || p.distance(n, shard) < p.distance(best, shard) {
+		if best == nil || n.fullness(size) < best.fullness(size) || p.distance(n, shard) < p.distance(best, shard) {
 			best = n
 		}
 	}
@@ -58,11 +64,17 @@ func (p *planner) bestHost(shard uint32, suits func(*node) bool) (best *node) {
 // balance begins moves from fuller processes to emptier ones. If there are none to make, it joins runs.
 func (p *planner) balance() {
 	byLoad := slices.Clone(p.hosts)
-	slices.SortStableFunc(byLoad, func(a, b *node) int { return a.load - b.load })
+	slices.SortStableFunc(byLoad, func(a, b *node) int { return cmp.Compare(a.fullness(1), b.fullness(1)) })
 	fullest := p.fullestDonor()
+	unfilled := map[string][]*disk{} // by zone
 	for _, to := range byLoad {
-		for len(p.changes) < maxMoves && fullest != nil && isFuller(fullest.load, to.load) && !to.isBusy() && p.takesMore(to) {
+		zone := to.logged.Zone
+		if len(unfilled[zone]) == maxUnfilled || slices.Contains(unfilled[zone], to.disk) {
+			continue
+		}
+		for len(p.changes) < maxMoves && fullest != nil && isFuller(fullest, to, 1) && !to.isBusy() && p.takesMore(to) {
 			if !p.fill(to) {
+				unfilled[zone] = append(unfilled[zone], to.disk)
 				break
 			}
 			fullest = p.fullestDonor()
@@ -77,7 +89,7 @@ func (p *planner) balance() {
 func (p *planner) fullestDonor() (fullest *node) {
 	isSettled := func(shard uint32) bool { return p.sets.At(shard).settled }
 	for _, n := range p.open {
-		if (fullest == nil || n.load > fullest.load) && slices.ContainsFunc(n.held, isSettled) {
+		if (fullest == nil || n.fullness(0) > fullest.fullness(0)) && slices.ContainsFunc(n.held, isSettled) {
 			fullest = n
 		}
 	}
@@ -90,8 +102,8 @@ func (p *planner) fullestDonor() (fullest *node) {
 // any neighbours, one run that was cut short would shift all those after it.
 func (p *planner) fill(to *node) bool {
 	var best uint32
-	var bestScore []int
-	for block := range slices.Chunk(p.sets.Span().List(), max(1, p.fairShare())) {
+	var bestScore []float64
+	for block := range slices.Chunk(p.sets.Span().List(), max(1, p.sets.Len()*p.want/len(p.open))) {
 		held, alone := 0, 0
 		for _, shard := range block {
 			if slices.Contains(p.nodesOf(shard), to) {
@@ -105,14 +117,15 @@ func (p *planner) fill(to *node) bool {
 			if from == nil {
 				continue
 			}
-			score := []int{p.mobility(from, shard), held, alone, p.neighbours(to, shard) - p.neighbours(from, shard), from.load}
+			joins := p.neighbours(to, shard) - p.neighbours(from, shard)
+			score := []float64{float64(p.mobility(from, shard)), float64(held), float64(alone), float64(joins), from.fullness(0)}
 			if slices.Compare(score, bestScore) > 0 {
 				best, bestScore = shard, slices.Clone(score)
 			}
 		}
 	}
 	if bestScore != nil {
-		p.move(best, p.replicaToDrop(best), to)
+		p.move(best, p.replicaToDrop(best, to), to)
 	}
 	return bestScore != nil
 }
@@ -130,24 +143,25 @@ func (p *planner) donor(shard uint32, to *node) *node {
 	if !p.sets.At(shard).settled {
 		return nil
 	}
-	from := p.replicaToDrop(shard)
-	if !isFuller(from.load, to.load) || !p.mayTake(to, shard) {
+	from, size := p.replicaToDrop(shard, to), p.sizeOf(shard)
+	if from == nil || !isFuller(from, to, size) || !p.mayTake(to, shard, from) {
 		return nil
 	}
 	// A node that is fuller only by its guests keeps its own replicas.
-	if p.mobility(from, shard) == 0 && !isFuller(from.load-from.guests, to.load) {
+	if p.mobility(from, shard) == 0 && to.fullness(size) >= from.fullness(-from.guests) {
 		return nil
 	}
 	return from
 }
 
-// replicaToDrop returns which of a settled shard's nodes should give it up in a move: the
-// fullest, then the one whose run suffers least, and then not the one that uploads.
-func (p *planner) replicaToDrop(shard uint32) *node {
-	nodes := p.nodesOf(shard)
-	best := nodes[0]
-	for _, n := range nodes[1:] {
-		if cmp.Or(n.load-best.load, p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {
+// replicaToDrop returns which of a settled shard's nodes should give it up in a move: the fullest, then the one whose run suffers
+// least, and then not the one that uploads. If the receiver is known, it is one whose place that may take, or nil if there is none.
+func (p *planner) replicaToDrop(shard uint32, to *node) (best *node) {
+	for _, n := range p.nodesOf(shard) {
+		if to != nil && !p.zoneAllows(to, shard, n) {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(n.fullness(0), best.fullness(0)), p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {
 			best = n
 		}
 	}
@@ -161,12 +175,12 @@ func (p *planner) joinRuns() {
 		if !set.settled || len(p.changes) >= maxMoves {
 			continue
 		}
-		from := p.replicaToDrop(shard)
+		from := p.replicaToDrop(shard, nil)
 		if p.neighbours(from, shard) > 0 {
 			continue
 		}
 		for _, to := range slices.Concat(p.nodesOf(shard-1), p.nodesOf(shard+1)) {
-			if to.load < from.load && to.restoring == 0 && p.neighbours(to, shard) > 0 && p.mayTake(to, shard) {
+			if isAsEven(from, to, p.sizeOf(shard)) && to.restoring == 0 && p.neighbours(to, shard) > 0 && p.mayTake(to, shard, from) {
 				p.move(shard, from, to)
 				break
 			}
@@ -177,7 +191,7 @@ func (p *planner) joinRuns() {
 // move adds a shard's new replica. A later round drops the old one.
 func (p *planner) move(shard uint32, from, to *node) {
 	set := p.sets.At(shard)
-	from.load--
+	from.load -= p.sizeOf(shard)
 	set.leaving = from
 	p.add(shard, to, set.standInOn(from))
 }

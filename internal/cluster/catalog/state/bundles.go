@@ -68,6 +68,11 @@ func (t *txn) releaseOrFile(id key, row []byte) {
 // setFloor records that a shard's checkpoints have moved on.
 func (t *txn) setFloor(shard uint32, epoch uint64) {
 	t.floors[shard] = epoch
+	t.askForReview(shard)
+}
+
+// askForReview has reviewFiled go through the pushes that are filed under a shard.
+func (t *txn) askForReview(shard uint32) {
 	if filed := in(tableFiled).id(shard); !t.holdsOnly(filed, filed.end()) {
 		t.set(in(tableReview).id(shard), nil)
 	}
@@ -79,7 +84,11 @@ func (t *txn) reviewFiled() {
 	for k := range t.under(in(tableReview)) {
 		shard := readID(k)
 		filed := in(tableFiled).id(shard)
-		for row, value := range t.between(filed, filed.epoch(t.floors[shard]+1)) {
+		passed := filed.epoch(t.floors[shard] + 1)
+		if t.isRetired(shard) {
+			passed = filed.end()
+		}
+		for row, value := range t.between(filed, passed) {
 			if rows == t.maxStep(tableFiled) {
 				t.catchingUp = true
 				return
@@ -93,6 +102,6 @@ func (t *txn) reviewFiled() {
 }
 
 // floorOf returns the epoch up to which the updates or the bundles that a shard had to apply may be gone.
-func (v *View) floorOf(kept []*wire.Checkpoint) uint64 {
+func (v *View) floorOf(kept *wire.Checkpoints) uint64 {
 	return max(v.meta.LogFloor, min(v.meta.BundleHorizon, floor(kept)))
 }

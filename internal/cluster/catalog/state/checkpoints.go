@@ -28,12 +28,16 @@ func (v *View) checkpointsRow(shard *uint32) *wire.Checkpoints {
 
 // CheckpointsAfter returns the checkpoints that would be kept after c, or why c would be refused.
 func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *api.Error) {
-	kept := v.Checkpoints(c.Shard)
+	if c.Shard != nil && v.isRetired(*c.Shard) {
+		return nil, api.Errorf(api.CodeBaseMismatch, "Its halves take checkpoints now.", "shard %d has been split", *c.Shard)
+	}
+	row := v.checkpointsRow(c.Shard)
+	kept := row.List
 	var parent *wire.Checkpoint
 	if len(kept) > 0 {
 		parent = kept[0]
 	}
-	source, earliest := parent, parent.GetEpoch()
+	source, earliest := parent, max(parent.GetEpoch(), row.InheritedFloor)
 	if c.FromOlder && len(kept) == keptCheckpoints {
 		source = kept[keptCheckpoints-1]
 	}
@@ -41,7 +45,7 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 		if !v.Renewal(c.Shard).GetLost() {
 			return nil, errNotLost(c.GetShard())
 		}
-		kept, earliest = nil, v.floorOf(kept)
+		kept, earliest = nil, v.floorOf(row)
 	}
 	whole, ok := c.Checkpoint.Whole(source)
 	if !ok || c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
@@ -59,7 +63,10 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 		}
 	}
 	list := slices.Insert(kept, 0, whole)
-	return &wire.Checkpoints{List: list[:min(len(list), keptCheckpoints)]}, nil
+	if len(list) < keptCheckpoints {
+		return &wire.Checkpoints{List: list, InheritedFloor: row.InheritedFloor}, nil
+	}
+	return &wire.Checkpoints{List: list[:keptCheckpoints]}, nil
 }
 
 func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
@@ -78,7 +85,7 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	t.put(checkpointKey(c.Shard), kept)
 	t.changeRenewal(c.Shard, func(row *wire.Renewal) { row.Lost = false })
 	if c.Shard != nil {
-		t.setFloor(*c.Shard, floor(kept.List))
+		t.setFloor(*c.Shard, floor(kept))
 	}
 	return nil
 }
@@ -110,11 +117,11 @@ func (t *txn) moveHolds(dropped []*wire.Checkpoint, added *wire.Checkpoint) {
 }
 
 // floor returns the epoch up to which the log isn't needed to restore from any of these checkpoints.
-func floor(kept []*wire.Checkpoint) uint64 {
-	if len(kept) < keptCheckpoints {
-		return 0
+func floor(kept *wire.Checkpoints) uint64 {
+	if len(kept.List) < keptCheckpoints {
+		return kept.InheritedFloor
 	}
-	return kept[keptCheckpoints-1].Epoch
+	return kept.List[keptCheckpoints-1].Epoch
 }
 
 func (s *State) loadFloors(r *rows) {
@@ -122,7 +129,7 @@ func (s *State) loadFloors(r *rows) {
 		if len(shard) > 0 {
 			kept := &wire.Checkpoints{}
 			r.decode(value, kept)
-			s.floors[readID(shard)] = floor(kept.List)
+			s.floors[readID(shard)] = floor(kept)
 		}
 	}
 }

@@ -107,11 +107,10 @@ func (v *View) Damaged(repo uint32, epoch uint64) bool {
 // That holds while a damaged repository may have files on it. A push of any other repository may name content that it found
 // live in such a one, up to the loss or the healing. It is published before the snapshot horizon passes that, so all shards wait until then.
 func (v *View) isHealing(shard uint32) bool {
-	horizon := v.meta.SnapshotHorizon
-	if horizon < v.meta.LastLoss || len(v.damage.healedAfter(horizon)) > 0 {
+	if v.hasRecentDamage() {
 		return true
 	}
-	damaged := v.damage.at(horizon)
+	damaged := v.damage.at(v.meta.SnapshotHorizon)
 	shards := damaged.shards.Load()
 	if shards == nil {
 		shards = roaring.New()
@@ -121,6 +120,12 @@ func (v *View) isHealing(shard uint32) bool {
 		damaged.shards.Store(shards)
 	}
 	return shards.Contains(shard)
+}
+
+// hasRecentDamage reports whether a repository has been marked as damaged, or healed, since the snapshot horizon.
+func (v *View) hasRecentDamage() bool {
+	horizon := v.meta.SnapshotHorizon
+	return horizon < v.meta.LastLoss || len(v.damage.healedAfter(horizon)) > 0
 }
 
 // DamagedRepos counts the repositories that are withheld from first pages, and names the first.
@@ -283,7 +288,7 @@ func (t *txn) losePushes() {
 		firstLost[push.Repo] = min(push.Seq, cmp.Or(firstLost[push.Repo], push.Seq))
 	}
 	t.markDamaged(slices.Collect(maps.Keys(firstLost)), firstLost)
-	t.renewUnstored(readElsewhere.ToArray())
+	t.renewUnstored(readElsewhere)
 }
 
 // markDamaged takes the first push that each repository has lost. One that has none there may have lost any.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -120,10 +121,10 @@ func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool
 		v.check(err)
 		return true
 	}
+	if shards != nil {
+		touched.And(v.meta.Cluster.Live().Overlapping(roaring.BitmapOf(shards...)))
+	}
 	for _, shard := range touched.ToArray() {
-		if shards != nil && !slices.Contains(shards, shard) {
-			continue
-		}
 		if kept := v.Checkpoints(&shard); len(kept) == 0 || kept[len(kept)-1].Epoch < settled {
 			return true
 		}

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
@@ -13,6 +11,8 @@ import (
 func (v *View) Map() *wire.Map { return v.layout }
 
 func nodeKey(name string) key { return in(tableNode).text(name) }
+
+func placementKey(shard uint32) key { return in(tablePlacement).id(shard) }
 
 func (r *rows) loadLayout(meta *wire.Meta) *wire.Map {
 	layout := &wire.Map{Cluster: meta.Cluster, Epoch: meta.MapEpoch}
@@ -49,14 +49,17 @@ func (t *txn) changeLayout() {
 func (t *txn) place() {
 	b := t.batch
 	for _, node := range b.Nodes {
-		// Only a Drain command changes that flag. A machine's new processes take it over.
-		node.Draining = slices.ContainsFunc(t.layout.Nodes, func(known *wire.Node) bool {
-			return known.Draining && known.Machine == node.Machine
-		})
+		// Only commands change these two. A machine's new processes take them over.
+		node.Draining, node.Speed = false, 0
+		for _, known := range t.layout.Nodes {
+			if known.Machine == node.Machine {
+				node.Draining, node.Speed = node.Draining || known.Draining, max(node.Speed, known.Speed)
+			}
+		}
 		t.put(nodeKey(node.Name), node)
 	}
 	for _, placement := range b.Placements {
-		t.put(in(tablePlacement).id(placement.Shard), placement)
+		t.put(placementKey(placement.Shard), placement)
 	}
 	for _, name := range b.ForgetNodes {
 		t.delete(nodeKey(name))
@@ -76,22 +79,6 @@ func (t *txn) forgetPlacement() {
 			t.delete(nodeKey(node.Name))
 		}
 	}
-}
-
-func (t *txn) setShape(c *wire.SetShape) *api.Error {
-	machines := map[string]bool{}
-	for _, node := range t.layout.Nodes {
-		if !node.Draining {
-			machines[node.Machine] = true
-		}
-	}
-	if int(c.Replicas) > len(machines) {
-		return api.Errorf(api.CodeInvalidRequest, "Add machines first. Those that are drained don't count.",
-			"%d replicas need as many machines, and the cluster has %d", c.Replicas, len(machines))
-	}
-	t.meta.Cluster.Replicas, t.meta.Cluster.Resized = c.Replicas, true
-	t.changeLayout()
-	return nil
 }
 
 func (t *txn) drain(c *wire.Drain) *api.Error {

@@ -72,7 +72,7 @@ func (v *View) HasEntry(epoch uint64, leader string) bool {
 // Outgrown returns the objects of the archive that are no longer needed to restore from
 // either checkpoint, given the epoch that the archive has reached.
 func (v *View) Outgrown(listing archive.Listing, archived uint64) archive.Listing {
-	older := floor(v.Checkpoints(nil))
+	older := floor(v.checkpointsRow(nil))
 	return listing.Of(v.meta.Cluster.GetId()).Where(func(o archive.Object) bool {
 		return !v.Contradicts(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/wire"
@@ -14,7 +15,7 @@ import (
 // Pending is a push that is accepted and not yet published. It never changes.
 type Pending struct {
 	*wire.PushRow
-	// Shards lists the serving shards that it touches.
+	// Shards lists those that it has slices for. They may have been split since.
 	Shards []uint32
 	// Since is when it was accepted, by this process's clock.
 	Since time.Time
@@ -56,8 +57,8 @@ func newPushes() pushes {
 	return pushes{bySeq: map[uint64]*Pending{}, lastPublished: map[uint32]uint64{}, backlog: backlog{byRepo: map[uint32][]*Pending{}}}
 }
 
-func (p *pushes) add(r *rows, cluster *wire.Cluster, row *wire.PushRow, since time.Time) {
-	shards, err := row.Push.ShardsIn(cluster.Serving().Span)
+func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
+	shards, err := wire.DecodeBitmap(row.Push.Shards)
 	r.check(err)
 	push := &Pending{PushRow: row, Shards: shards.ToArray(), Since: since}
 	p.bySeq[row.Push.Seq] = push
@@ -125,7 +126,7 @@ func (p *pushes) forget(horizon uint64) {
 	p.published = kept
 }
 
-func (s *State) loadPushes(r *rows, cluster *wire.Cluster) {
+func (s *State) loadPushes(r *rows) {
 	opened := time.Now()
 	var done []published
 	for _, value := range r.under(in(tablePush)) {
@@ -133,7 +134,7 @@ func (s *State) loadPushes(r *rows, cluster *wire.Cluster) {
 		r.decode(value, row)
 		since := DateUnobserved(time.UnixMilli(row.AcceptedMs), opened)
 		if row.PublishedEpoch == 0 {
-			s.pushes.add(r, cluster, row, since)
+			s.pushes.add(r, row, since)
 		} else {
 			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since, ageUs: row.AcceptedAgeUs, refill: row.Push.Refill})
 		}
@@ -191,7 +192,8 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 		return nil, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
-	if err != nil || !t.meta.Cluster.Slicing().HasAll(touched) {
+	// A shard reads its own slice or an ancestor's. It would overlook one that was cut for its halves.
+	if err != nil || !t.meta.Cluster.Slicing().HasHadAll(touched) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
 	if repo == nil {
@@ -221,7 +223,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 func (t *txn) queuePush(row *wire.PushRow, last *wire.Commit, result *wire.Result) {
 	push := row.Push
 	t.put(pushKey(push.Seq), row)
-	t.pushes.add(&t.rows, t.meta.Cluster, row, t.when)
+	t.pushes.add(&t.rows, row, t.when)
 	t.holdTree(push.Repo, unshared(row, last.GetTree(), row.Commit.Tree))
 	for _, bundle := range push.Bundles {
 		t.hold(bundleHold(bundle), &wire.Hold{Salt: bundle.Salt})
@@ -304,7 +306,7 @@ func (t *txn) publish(seq uint64) {
 	t.update.Published = append(t.update.Published, seq)
 	// A refill may name content that only a replica's disk has, and some replicas may have read a bundle that is now lost.
 	if push.Commit.RefillOf != 0 || t.hasKept(repo.Id) && seq <= t.damageRow(repo.Id).GetThroughPush() {
-		t.renewUnstored(push.Shards)
+		t.renewUnstored(roaring.BitmapOf(push.Shards...))
 	}
 }
 

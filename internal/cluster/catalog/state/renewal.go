@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
@@ -37,10 +38,11 @@ const maxHashesSent = 1 << 18
 func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
 	row := v.checkpointsRow(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
-		List: row.List, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(row.List), LastLoss: v.meta.LastLoss,
+		List: row.List, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(row), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker, Format: v.meta.Format,
 		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles,
 	}
+	v.addSplit(req.Shard, resp)
 	resp.HeadWriter = archive.WriterOf(v.meta.Leader)
 	if req.Writer != 0 {
 		resp.WriterEnd = v.writerEnd(req.Writer)
@@ -72,7 +74,8 @@ func (t *txn) renewCheckpoints(c *wire.RenewCheckpoints) {
 	if len(c.Shards) == 0 {
 		t.changeRenewal(nil, ask)
 	}
-	for _, shard := range c.Shards {
+	// A bundle's slices may be numbered for an ancestor, and a half is repaired by a new checkpoint of its parent too.
+	for _, shard := range t.meta.Cluster.Live().Overlapping(roaring.BitmapOf(c.Shards...)).ToArray() {
 		t.changeRenewal(&shard, ask)
 	}
 }
@@ -85,8 +88,8 @@ func (t *txn) loseShards() {
 }
 
 // renewUnstored asks for checkpoints past this entry, of shards whose replicas may have content that the store can't give.
-func (t *txn) renewUnstored(shards []uint32) {
-	for _, shard := range shards {
+func (t *txn) renewUnstored(shards *roaring.Bitmap) {
+	for _, shard := range t.meta.Cluster.Live().Overlapping(shards).ToArray() {
 		t.changeRenewal(&shard, func(row *wire.Renewal) { row.Through, row.Unstored = t.meta.Epoch, t.meta.Epoch })
 		t.update.Unstored = true
 	}

@@ -103,7 +103,7 @@ func (s *State) load() error {
 	s.loadAccess(r, meta)
 	s.loadMirrors(r)
 	s.loadFloors(r)
-	s.loadPushes(r, meta.Cluster)
+	s.loadPushes(r)
 	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), damage: r.loadDamage(), changesAfter: meta.Epoch}
 	if r.err == nil {
 		s.issue(m)

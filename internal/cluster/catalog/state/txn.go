@@ -76,6 +76,7 @@ func (t *txn) run() map[string]*wire.Result {
 	results := t.runCommands(t.judge)
 	t.recordProgress()
 	t.place()
+	t.advanceSplits()
 	t.storeChores()
 	t.moveHorizons()
 	t.finish()
@@ -181,6 +182,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_SetShape:
 		return t.setShape(kind.SetShape)
 	case *wire.Command_FinishUpgrade: // Its entry is in the new format.
+	case *wire.Command_SetSpeeds:
+		t.setSpeeds(kind.SetSpeeds)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:

@@ -60,7 +60,7 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		return epochOf(t.teamRow(kind.SetTeam.Name).GetVersion()) > since
 	case *wire.Command_ChangeTeam:
 		return epochOf(t.teamRow(kind.ChangeTeam.Name).GetVersion()) > since
-	case *wire.Command_Drain, *wire.Command_SetShape:
+	case *wire.Command_Drain, *wire.Command_SetShape, *wire.Command_SetSpeeds:
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
 		c := kind.Accept

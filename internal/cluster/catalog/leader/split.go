@@ -1,0 +1,140 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// One shard in openShare may be splitting at a time, which bounds what the disks and the store grow by.
+	openShare = 32
+	// More may be if they are small: as many as make up openBytes. Each split has waits that don't shrink with its size.
+	openBytes = 2 << 30
+	// maxSteps of each kind keep an entry short, since a retirement queues a chore for each object of two checkpoints.
+	maxSteps = 16
+	// splitRoom is the free space that a process needs for each split, in sizes of the parent: the halves, and a seed that is being cut.
+	splitRoom = 2
+	// lastRequest is how long after a switch a request that began before it may still ask the parent, unless it has a pin by then.
+	lastRequest = api.MaxTimeoutMS*time.Millisecond + 2*PinRenewal
+)
+
+// splitter decides which steps of splits come next: see state/split.go. Each kind goes in the order of
+// the shards' numbers, and stops at the first that isn't ready. A step that comes late costs only time.
+type splitter struct {
+	*planner
+	view *state.View
+	// obstacle is the first that has been met.
+	obstacle wire.SplitObstacle
+}
+
+// split returns how far splits may advance, or nil if they can't now. It is called once the round's repairs are planned.
+func (p *planner) split(v *state.View) *wire.Splits {
+	cluster := p.meta.Cluster
+	p.splitObstacle = wire.SplitObstacle_NO_OBSTACLE
+	if !cluster.IsGrowing() {
+		return nil
+	}
+	s, done := &splitter{planner: p, view: v}, cluster.Splits
+	next := &wire.Splits{}
+	next.Retired = s.advance(done.GetRetired(), done.GetSwitched(), s.retire)
+	next.Switched = s.advance(done.GetSwitched(), done.GetBegun(), s.switchOver)
+	// A half can split only once its parent has gone.
+	splittable := min(cluster.Target()-cluster.Shards, cluster.Shards+2*done.GetRetired())
+	next.Begun = s.advance(done.GetBegun(), min(splittable, done.GetRetired()+s.mostOpen()), s.begin)
+	p.splitObstacle = s.obstacle
+	if next.Retired == done.GetRetired() && next.Switched == done.GetSwitched() && next.Begun == done.GetBegun() {
+		return nil
+	}
+	return next
+}
+
+// advance takes a step for one shard after another, and returns the first that didn't take it.
+func (s *splitter) advance(from, until uint32, step func(shard uint32) (taken bool)) uint32 {
+	shard := from
+	for shard < min(until, from+maxSteps) && step(shard) {
+		shard++
+	}
+	return shard
+}
+
+// refuse notes why a step waits, and returns false.
+func (s *splitter) refuse(obstacle wire.SplitObstacle) bool {
+	s.obstacle = cmp.Or(s.obstacle, obstacle)
+	return false
+}
+
+func (s *splitter) mostOpen() uint32 {
+	byShare := uint64(s.meta.Cluster.Serving().Len() / openShare)
+	return uint32(max(1, byShare, openBytes/max(1, s.replicaBytes)))
+}
+
+// begin needs all the shard's replicas, since its halves are built beside them.
+func (s *splitter) begin(shard uint32) bool {
+	set := s.sets.At(shard)
+	if !s.view.MayBegin(shard) {
+		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
+	}
+	if !set.settled {
+		return s.refuse(wire.SplitObstacle_AWAITS_REPLICAS)
+	}
+	// Halves that are being built count as incoming, and take the place of the seed.
+	lacksRoom := func(n *node) bool { return !s.hasRoom(n, n.disk.incoming/2+splitRoom) }
+	if slices.ContainsFunc(set.nodes, lacksRoom) {
+		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
+	}
+	for _, n := range set.nodes {
+		n.disk.incoming += 2
+	}
+	set.settled = false // It must not begin to move in this entry.
+	return true
+}
+
+// switchOver waits until all replicas of both halves serve, so that answers can lose as much after it as before.
+func (s *splitter) switchOver(parent uint32) bool {
+	for _, half := range s.meta.Cluster.Live().Halves(parent) {
+		set := s.sets.At(half)
+		if slices.ContainsFunc(set.nodes, func(n *node) bool { return n.logged.Down }) {
+			return s.refuse(wire.SplitObstacle_AWAITS_REPLICAS)
+		}
+		if !set.settled {
+			return false
+		}
+	}
+	return true
+}
+
+// retire needs the halves' replicas too. One of them has then read every push that only the parent's checkpoints have.
+func (s *splitter) retire(parent uint32) bool {
+	halves := s.meta.Cluster.Live().Halves(parent)
+	switch {
+	case !s.view.IsSound(halves[0]) || !s.view.IsSound(halves[1]):
+		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
+	case !s.switchOver(parent) || !s.view.MayRetire(parent):
+		return false
+	}
+	switched := s.markOfSwitch(parent)
+	if switched.at.IsZero() || s.now.Sub(switched.at) < lastRequest || s.now.Sub(s.since) < 2*PinRenewal {
+		return false
+	}
+	for p, renewed := range s.pins {
+		if p.snapshot != 0 && p.snapshot < switched.head && s.now.Sub(renewed) <= pinLife && !s.lapsed(p, renewed, s.now) {
+			return s.refuse(wire.SplitObstacle_AWAITS_REQUESTS)
+		}
+	}
+	return true
+}
+
+// markOfSwitch returns the first mark at which searches no longer asked a shard, or the zero mark.
+func (l *Leader) markOfSwitch(shard uint32) mark {
+	i := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].switched > shard })
+	if i == len(l.marks) {
+		return mark{}
+	}
+	return l.marks[i]
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// cutUrgency gives a cut a part of a busy core, which routine merges wait for. Its parent's disk and memory are held until it is done.
+const cutUrgency = 0.25
+
+// descent is what a replica knows of the splits that made its shard.
+//
+// Gateways slice pushes for a shard only once its parent is retired, and a push may have been sliced long before it is read. So
+// a replica follows the pushes of all its ancestors too, for good, and takes its own blobs out of their slices. Its first folder is
+// cut out of a checkpoint of its parent, which is called a seed. state/split.go has the steps of a split.
+type descent struct {
+	shard uint32
+	// family is any span of the cluster's.
+	family sharding.Span
+	// lineage lists the shard, its parent, and so on.
+	lineage []uint32
+	hashes  sharding.Range
+}
+
+func descentOf(cluster *wire.Cluster, number uint32) descent {
+	live := cluster.Live()
+	return descent{shard: number, family: live, lineage: live.Lineage(number), hashes: live.RangeOf(number)}
+}
+
+// sliceIn takes the shards that a push has slices for, and returns the one whose slice has the replica's part, if any has.
+func (d descent) sliceIn(shards *roaring.Bitmap) (slice uint32, touched bool) {
+	for _, number := range d.lineage {
+		if shards.Contains(number) {
+			return number, true
+		}
+	}
+	return d.shard, false
+}
+
+// sliceOf is sliceIn for a push that touches the replica.
+func (d descent) sliceOf(push *wire.Push) uint32 {
+	if len(d.lineage) <= 1 {
+		return d.shard
+	}
+	shards, _ := wire.DecodeBitmap(push.Shards) // It was decoded when the push was received.
+	slice, _ := d.sliceIn(shards)
+	return slice
+}
+
+// isServedBy reports whether an update still has all the replica's pushes. One that was thinned for an ancestor does.
+func (d descent) isServedBy(u *wire.Update) bool {
+	return len(u.OnlyFor) == 0 || slices.ContainsFunc(d.lineage, func(number uint32) bool { return slices.Contains(u.OnlyFor, number) })
+}
+
+// ownOps returns those of a slice's operations that are the replica's. It may change the list.
+func (d descent) ownOps(slice uint32, ops []*wire.Op) []*wire.Op {
+	if slice == d.shard {
+		return ops
+	}
+	return slices.DeleteFunc(ops, func(op *wire.Op) bool { return !d.hashes.Holds(blob.ID(op.Blob)) })
+}
+
+// restoreFrom replaces the folder from the first of the shard's own checkpoints that is whole, or else from a seed.
+func (r *restorer) restoreFrom(own, seeds []*wire.Checkpoint) error {
+	err := r.download(own, r.feed.restores, r.rescue)
+	if len(seeds) > 0 && (len(own) == 0 || errors.Is(err, checkpoint.ErrDamaged)) {
+		return r.download(seeds, r.feed.cuts, r.cutAndRescue)
+	}
+	return err
+}
+
+// cutAndRescue is called with a whole copy of a seed, before that takes the folder's place.
+func (h *host) cutAndRescue(seed string) error {
+	slog.Info("cutting a replica out of its parent", "shard", h.number)
+	ctx := sched.WithUrgency(h.ctx, func() float64 { return cutUrgency })
+	if err := shard.Cut(ctx, seed, h.feed.table, shard.Half{Shard: h.number, Holds: h.hashes.Holds}); err != nil {
+		return err
+	}
+	return h.rescue(seed)
+}
+
+// newerThan returns the checkpoints and the seeds that are past an epoch, and aren't known to be bad.
+func newerThan(epoch uint64, kept *wire.GetCheckpointsResponse) (own, seeds []*wire.Checkpoint) {
+	usable := func(list []*wire.Checkpoint, renewal *wire.Renewal) []*wire.Checkpoint {
+		return slices.DeleteFunc(slices.Clone(list), func(c *wire.Checkpoint) bool { return c.Epoch <= epoch || renewal.Spoils(c) })
+	}
+	return usable(kept.List, kept.Renewal), usable(kept.Seeds, kept.SeedsRenewal)
+}
+
+// newestSources names all that a replica would first be restored from. It changes when there is something new to try.
+func newestSources(kept *wire.GetCheckpointsResponse) (ids [2]string) {
+	for i, list := range [][]*wire.Checkpoint{kept.List, kept.Seeds} {
+		if len(list) > 0 {
+			ids[i] = list[0].Id
+		}
+	}
+	return ids
+}
+
+// relativesFolders returns those in a process's folder that may have content of the shard's ancestors or descendants.
+func (d descent) relativesFolders(dir string) (folders []string) {
+	for other := range roaring.Values(shardsOnDisk(dir)) {
+		older, younger := min(d.shard, other), max(d.shard, other)
+		if older != younger && slices.Contains(d.family.Lineage(younger), older) {
+			folders = append(folders, withDonors(shardDirIn(dir, other))...)
+		}
+	}
+	return folders
+}
