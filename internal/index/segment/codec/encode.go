@@ -55,7 +55,6 @@ type Encoder struct {
 	window, own []byte
 	known       *dictionaryIndex
 	short, long [1 << blockHashBits]uint16 // positions in window, modulo 65,536
-	indexed     int                        // positions before this are in short and long
 }
 
 // NewEncoder returns an Encoder. It takes about 100 KB, so reuse it.
@@ -65,9 +64,9 @@ type match struct{ distance, length int }
 
 // Append appends the compressed form of text.
 func (e *Encoder) Append(dst, text []byte) []byte {
-	e.reset(text)
-	window, written := e.window, e.indexed
-	for at := written; at < len(window)-lastStart; {
+	written := e.reset(text)
+	window := e.window
+	for at := max(written, 1); at < len(window)-lastStart; {
 		m := e.find(at)
 		if m.length < minMatch {
 			at++
@@ -80,64 +79,81 @@ func (e *Encoder) Append(dst, text []byte) []byte {
 			}
 			at, m = at+1, next
 		}
+		end := at + m.length
+		e.noteSome(at+1, end)
 		for at > written && at > m.distance && window[at-1] == window[at-1-m.distance] {
 			at, m.length = at-1, m.length+1
 		}
 		dst = appendSequence(dst, window[written:at], m)
-		at += m.length
-		written = at
+		at, written = end, end
 	}
 	e.window = nil
 	return appendLiterals(dst, window[written:], 0)
 }
 
-func (e *Encoder) reset(text []byte) {
+// reset returns where the text starts in the window.
+func (e *Encoder) reset(text []byte) int {
 	clear(e.short[:])
 	clear(e.long[:])
 	if len(text) >= longText { // The dictionary would gain it too little for a copy.
-		e.window, e.indexed = text, 0
-		return
+		e.window = text
+		return 0
 	}
 	if e.own == nil {
 		e.own = append(e.own, dictionary...)
 	}
 	e.own = append(e.own[:DictionarySize], text...)
-	e.window, e.indexed = e.own, DictionarySize
+	e.window = e.own
+	return DictionarySize
 }
 
 // MaxSize bounds the compressed form of so much text.
 func MaxSize(text int) int { return text + text/math.MaxUint8 + 16 }
 
-// find returns the longest of four guesses at a match for the bytes at at.
-func (e *Encoder) find(at int) (best match) {
+// noteSome lets later matches begin at a few positions of a match: its ends and its middle. All of them would save 0.3% of the output.
+func (e *Encoder) noteSome(first, end int) {
 	window := e.window
-	for i := e.indexed; i < at; i++ {
-		v := binary.LittleEndian.Uint64(window[i:])
-		e.short[hashShort(v)>>(64-blockHashBits)] = uint16(i)
-		e.long[hashLong(v)>>(64-blockHashBits)] = uint16(i)
+	if end+8 > len(window) {
+		return
 	}
-	e.indexed = at
-	v := binary.LittleEndian.Uint64(window[at:])
+	note := func(at int) {
+		v := binary.LittleEndian.Uint64(window[at : at+8])
+		e.short[hashShort(v)>>(64-blockHashBits)] = uint16(at)
+		e.long[hashLong(v)>>(64-blockHashBits)] = uint16(at)
+	}
+	note(first)
+	note(first + 1)
+	note((first + end) / 2)
+	note(end - 3)
+	note(end - 2)
+	note(end - 1)
+}
+
+// find returns the best of four guesses at a match for the bytes at at, and notes that position.
+// Which is best can't be predicted, so each becomes a number: its length up to 8, then its rank in a tie, then its distance.
+func (e *Encoder) find(at int) match {
+	window, farthest := e.window, min(at, math.MaxUint16)
+	v := binary.LittleEndian.Uint64(window[at : at+8])
+	distanceTo := func(guess uint16) int { return min(int(uint16(at-1)-guess)+1, farthest) }
+	score := func(distance, rank int) int {
+		equalBits := bits.TrailingZeros64(v ^ binary.LittleEndian.Uint64(window[at-distance:at-distance+8]))
+		return equalBits&^7<<16 | rank<<16 | distance
+	}
 	short, long := hashShort(v), hashLong(v)
-	for _, guess := range [...]uint16{
-		e.long[long>>(64-blockHashBits)], e.short[short>>(64-blockHashBits)],
-		e.known.long[long>>(64-dictionaryHashBits)], e.known.short[short>>(64-dictionaryHashBits)],
-	} {
-		distance := int(uint16(at) - guess)
-		if distance == 0 || distance > at {
-			continue
-		}
-		differ := v ^ binary.LittleEndian.Uint64(window[at-distance:])
-		length := bits.TrailingZeros64(differ) / 8
-		if differ == 0 {
-			length += commonPrefix(window[at+8:], window[at+8-distance:])
-		}
-		if length > best.length {
-			best = match{distance, length}
-		}
+	ownShort, ownLong := &e.short[short>>(64-blockHashBits)], &e.long[long>>(64-blockHashBits)]
+	best := max(
+		score(distanceTo(*ownLong), 3),
+		score(distanceTo(*ownShort), 2),
+		score(distanceTo(e.known.long[long>>(64-dictionaryHashBits)]), 1),
+		score(distanceTo(e.known.short[short>>(64-dictionaryHashBits)]), 0),
+	)
+	*ownShort, *ownLong = uint16(at), uint16(at)
+	m := match{distance: int(uint16(best)), length: best >> 16 / 8}
+	if m.length == 8 {
+		m.length += commonPrefix(window[at+8:], window[at+8-m.distance:])
 	}
-	best.length = min(best.length, len(window)-lastLiterals-at)
-	return best
+	m.length = min(m.length, len(window)-lastLiterals-at)
+	return m
 }
 
 // commonPrefix counts equal leading bytes. a must not be longer than b.
@@ -154,6 +170,15 @@ func commonPrefix(a, b []byte) (n int) {
 }
 
 func appendSequence(dst, literals []byte, m match) []byte {
+	// Most sequences are short, and are written without a call or a branch on their size.
+	const room = 1 + 16 + 2
+	if len(literals) < 15 && m.length < minMatch+15 && cap(literals) >= 16 && cap(dst)-len(dst) >= room {
+		out, copied := dst[len(dst):][:room], [16]byte(literals[:16])
+		out[0] = byte(len(literals)<<4 | (m.length - minMatch))
+		*(*[16]byte)(out[1:]) = copied
+		binary.LittleEndian.PutUint16(out[1+len(literals):], uint16(m.distance))
+		return dst[:len(dst)+1+len(literals)+2]
+	}
 	dst = appendLiterals(dst, literals, min(m.length-minMatch, 15))
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(m.distance))
 	return appendOverflow(dst, m.length-minMatch)
