@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
@@ -10,60 +11,51 @@ import (
 )
 
 // directoryWriter notes a new segment's lists, since the size of a bucket depends on how many there are.
-// A megabyte of text has some 200,000, so each takes only two varints: the gap to its slot, and its count.
 type directoryWriter struct {
-	notes    []byte
-	lists    int
-	lastSlot uint32
-
+	notes            []listNote
 	entries, buckets []byte
 }
+
+type listNote struct{ slot, count uint32 }
 
 // reset keeps the memory.
 func (d *directoryWriter) reset() {
 	*d = directoryWriter{notes: d.notes[:0], entries: d.entries[:0], buckets: d.buckets[:0]}
 }
 
+// reserve makes room for so many lists.
+func (d *directoryWriter) reserve(lists int) { d.notes = slices.Grow(d.notes, lists) }
+
 // add takes the lists in slot order.
 func (d *directoryWriter) add(slot uint32, count int) {
-	d.notes = binary.AppendUvarint(binary.AppendUvarint(d.notes, uint64(slot-d.lastSlot)), uint64(count))
-	d.lists++
-	d.lastSlot = slot
+	d.notes = append(d.notes, listNote{slot, uint32(count)})
 }
 
 // finish encodes the directory and its buckets, and describes them in f.
 func (d *directoryWriter) finish(f *footer, pacer *sched.Pacer) (entries, buckets []byte) {
-	const perEntry = 20 * time.Nanosecond
+	const perBucket = 60 * time.Nanosecond
 	shift := uint32(minBucketShift)
-	for shift < maxBucketShift && (grams.Slots>>shift)*listsPerBucket > 2*d.lists {
+	for shift < maxBucketShift && (grams.Slots>>shift)*listsPerBucket > 2*len(d.notes) {
 		shift++
 	}
 	f.bucketShift = shift
-	var list listPlace
-	for rest := d.notes; len(rest) > 0; {
-		gap, gapLen := binary.Uvarint(rest)
-		count, countLen := binary.Uvarint(rest[gapLen:])
-		rest = rest[gapLen+countLen:]
-		list.slot, list.count = list.slot+uint32(gap), uint32(count)
-
-		bucket := list.slot >> shift
-		if d.startBucketsTo(bucket) {
-			d.entries = binary.AppendUvarint(d.entries, list.at)
+	// Most lists take two bytes, and a bucket's offset up to four.
+	entries = slices.Grow(d.entries, 2*len(d.notes)+4*int(f.bucketCount()))
+	buckets = slices.Grow(d.buckets, 4*int(f.bucketCount()+1))
+	var at uint64
+	notes := d.notes
+	for bucket := range f.bucketCount() {
+		buckets = le.AppendUint32(buckets, uint32(len(entries)))
+		if len(notes) > 0 && notes[0].slot>>shift == bucket {
+			entries = binary.AppendUvarint(entries, at)
 		}
-		d.entries = binary.AppendUvarint(append(d.entries, byte(list.slot-bucket<<shift)), count)
-		list.at += uint64(postings.Size(list.count, f.blocks))
-		pacer.Did(perEntry)
+		for ; len(notes) > 0 && notes[0].slot>>shift == bucket; notes = notes[1:] {
+			entries = binary.AppendUvarint(append(entries, byte(notes[0].slot-bucket<<shift)), uint64(notes[0].count))
+			at += uint64(postings.Size(notes[0].count, f.blocks))
+		}
+		pacer.Did(perBucket)
 	}
-	d.startBucketsTo(f.bucketCount())
+	d.entries, d.buckets = entries, le.AppendUint32(buckets, uint32(len(entries)))
 	f.directoryBytes = uint64(len(d.entries))
 	return d.entries, d.buckets
-}
-
-// startBucketsTo starts the buckets up to this one, and reports whether it is new.
-func (d *directoryWriter) startBucketsTo(bucket uint32) (started bool) {
-	for len(d.buckets) <= int(bucket)*4 {
-		d.buckets = le.AppendUint32(d.buckets, uint32(len(d.entries)))
-		started = true
-	}
-	return started
 }

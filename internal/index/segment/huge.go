@@ -7,7 +7,6 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/codec"
 	"github.com/spur-search/spur/internal/index/segment/grams"
-	"github.com/spur-search/spur/internal/search/planner"
 )
 
 const (
@@ -22,7 +21,7 @@ func (w *Writer) addHugeBlock(text []byte, firstLine int, definitions []Definiti
 	w.startBlock(hasFilter, len(text))
 	w.slots = grams.AppendRefiningSlots(appendNameSlots(w.slots[:0], text, definitions, offset), text)
 	w.writeFilterOfPieces(text)
-	w.indexer.addDistinct(w.blocks-1, grams.Distinct(w.slots))
+	w.indexer.add(w.blocks-1, grams.Distinct(w.slots))
 
 	record := disk.Allocate(mostHeaderBytes + len(w.encoded) + codec.MaxSize(len(text)))
 	defer record.Free()
@@ -35,7 +34,7 @@ func (w *Writer) writeFilterOfPieces(text []byte) {
 	defer filter.Free()
 	for start := 0; start < len(text); start += foldedPiece {
 		piece := text[runeStart(text, start):runeStart(text, start+foldedPiece+pieceOverlap)]
-		w.folded = planner.Fold(w.folded[:0], piece)
+		w.fold(piece)
 		grams.AddToFilter(filter.Bytes, w.folded)
 		w.slots = grams.AppendTextSlots(w.slots, w.folded)
 		w.pacer.Did(time.Duration(len(piece)) * perIndexedByte)

@@ -1,34 +1,32 @@
 package segment
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/spur-search/spur/internal/index/segment/codec"
-	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
-// Postings are sorted in two passes that each stay within the processor's cache:
-// into bins of neighbouring slots as they arrive, and then within one bin at a time.
 const (
-	binSlots = 512
-	binCount = grams.Slots / binSlots
 	// A posting is 32 bits: which of the indexer's blocks, and which of the bin's slots.
 	maxIndexed = 1 << 32 / binSlots
 	// An idle indexer keeps its memory only if it took at most this many blocks: 32 MB of text.
 	keptBlocks = 16 << 10
 )
 
-// indexer compresses new blocks and gathers their postings, in about twice their size.
+// indexer compresses new blocks and gathers their postings, in about twice their size. Those are sorted in two passes
+// that each stay within the processor's cache: into bins of neighbouring slots as they arrive, and then within one bin at a time.
 type indexer struct {
-	encoder   *codec.Encoder
-	extractor *grams.Extractor // nil until it is needed
-	blocks    []uint32         // the segment's number for each block added
-	bins      [binCount][]uint32
+	encoder *codec.Encoder
+	blocks  []uint32 // the segment's number for each block added
+	bins    bins
 
-	// The bin last sorted: its slot i has the blocks from starts[i] to starts[i+1].
-	sorted []uint32
-	starts [binSlots + 2]uint32
+	// These are sort's. counts is all zeros between its calls.
+	counts           [binSlots]uint32
+	unsorted, sorted []uint32
+	lists            []freshList
 
 	directory directoryWriter // a Writer's, kept with the rest
 }
@@ -43,61 +41,60 @@ func (x *indexer) release() {
 	}
 	x.blocks = x.blocks[:0]
 	x.directory.reset()
-	for i, bin := range x.bins {
-		x.bins[i] = bin[:0]
-	}
+	x.bins.reset()
 	indexers.Put(x)
 }
 
-// add posts a block, which must be later than the last, under the grams of its folded text
-// and some other slots. It overwrites those.
-func (x *indexer) add(block uint32, folded []byte, others []uint32) {
-	if x.extractor == nil {
-		x.extractor = grams.NewExtractor()
-	}
-	x.addDistinct(block, x.extractor.Slots(folded))
-	x.post(x.extractor.Distinct(others))
-}
-
-// addDistinct posts a block, which must be later than the last, under slots that don't repeat.
-func (x *indexer) addDistinct(block uint32, slots []uint32) {
+// add posts a block, which must be later than the last, under slots that don't repeat.
+func (x *indexer) add(block uint32, slots []uint32) {
+	x.bins.add(uint32(len(x.blocks))*binSlots, slots)
 	x.blocks = append(x.blocks, block)
-	x.post(slots)
 }
 
-// post lists the last block under some slots.
-func (x *indexer) post(slots []uint32) {
-	posting := uint32(len(x.blocks)-1) * binSlots
-	for _, slot := range slots {
-		bin := &x.bins[slot/binSlots]
-		if len(*bin) == cap(*bin) && len(x.blocks) <= keptBlocks {
-			*bin = slices.Grow(*bin, len(*bin)) // Growing by append's quarters took a twentieth of indexing.
+// freshList is a slot that has blocks in a sorted bin. They end at an index, and begin where those of the list before end.
+type freshList struct{ slot, end uint32 }
+
+// sort returns a bin's lists and their blocks, both in increasing order, until its next call. It is a counting sort.
+// Most bins of a small index are nearly empty, so it visits only the slots that are in use.
+func (x *indexer) sort(bin uint32) (lists []freshList, blocks []uint32) {
+	postings, counts := x.bins.read(bin, x.unsorted), &x.counts
+	for _, posting := range postings {
+		counts[posting%binSlots]++
+	}
+	lists = x.lists[:0]
+	var end uint32
+	for i, used := range mayBeUsed(postings) {
+		for ; used != 0; used &= used - 1 {
+			within := uint32(i*64+bits.TrailingZeros64(used)) % binSlots
+			start := end
+			end += counts[within]
+			counts[within] = start
+			if end > start {
+				lists = append(lists, freshList{bin*binSlots + within, end})
+			}
 		}
-		*bin = append(*bin, posting+slot%binSlots)
 	}
-}
-
-// list returns a slot's blocks in increasing order. Its bin must be the one last sorted.
-func (x *indexer) list(slot uint32) []uint32 {
-	i := slot % binSlots
-	return x.sorted[x.starts[i]:x.starts[i+1]]
-}
-
-// sort is a counting sort. Slot i is counted at index i+2, so that after the postings are placed,
-// index i holds the start of slot i.
-func (x *indexer) sort(bin []uint32) {
-	clear(x.starts[:])
-	for _, posting := range bin {
-		x.starts[posting%binSlots+2]++
-	}
-	for i := range binSlots {
-		x.starts[i+2] += x.starts[i+1]
-	}
-	sorted, blocks := slices.Grow(x.sorted[:0], len(bin))[:len(bin)], x.blocks
-	for _, posting := range bin {
-		next := &x.starts[posting%binSlots+1]
-		sorted[*next] = blocks[posting/binSlots]
+	blocks, numbers := slices.Grow(x.sorted[:0], len(postings))[:len(postings)], x.blocks
+	for _, posting := range postings {
+		next := &counts[posting%binSlots]
+		blocks[*next] = numbers[posting/binSlots]
 		*next++
 	}
-	x.sorted = sorted
+	clear(counts[:])
+	x.lists, x.unsorted, x.sorted = lists, postings, blocks
+	return lists, blocks
+}
+
+// mayBeUsed returns a bit for each slot that has one of a bin's postings. If those are many, it is quicker to set them all.
+func mayBeUsed(postings []uint32) (used [binSlots / 64]uint64) {
+	if len(postings) > 4*binSlots {
+		for i := range used {
+			used[i] = math.MaxUint64
+		}
+		return used
+	}
+	for _, posting := range postings {
+		used[posting%binSlots/64] |= 1 << (posting % 64)
+	}
+	return used
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/segment/grams"
-	"github.com/spur-search/spur/internal/search/planner"
 )
 
 const (
@@ -29,21 +27,17 @@ func CreateLines(ctx context.Context, path disk.Path, small bool) (LineWriter, e
 	if err != nil {
 		return LineWriter{}, err
 	}
-	w.ofLines = true
+	w.ofLines, w.signer.rows = true, lineRows
 	return LineWriter{w}, nil
 }
 
 // Add appends a line, which ends with a newline, and the names that it defines. It keeps neither.
 func (lines LineWriter) Add(line []byte, definitions []Definition) error {
 	w := lines.w
-	w.folded = planner.Fold(w.folded[:0], line)
-	w.slots = appendNameSlots(w.slots[:0], line, definitions, 0)
 	if w.indexer == nil {
-		w.slots = grams.AppendTextSlots(w.slots, w.folded)
-		w.signer.add(w.blocks, w.slots)
+		w.signer.add(w.blocks, w.findSigned(line, definitions, 0))
 	} else {
-		w.slots = grams.AppendRefiningSlots(w.slots, line)
-		w.indexer.add(w.blocks, w.folded, w.slots)
+		w.indexer.add(w.blocks, w.findAll(line, definitions, 0))
 	}
 	w.docs++
 	w.blocks++
@@ -72,7 +66,6 @@ func JoinLines(ctx context.Context, path disk.Path, inputs []*Segment) (joined *
 			for line := range s.blocks {
 				sources[i].renumber[line] = w.blocks + line
 			}
-			sources[i].advance()
 			w.docs += s.docs
 			w.blocks += s.blocks
 		}

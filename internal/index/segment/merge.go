@@ -3,13 +3,10 @@ package segment
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
 
@@ -21,7 +18,7 @@ type Source struct {
 }
 
 // dropped stands for the new number of a block that a merge leaves out.
-const dropped = math.MaxUint32
+const dropped = postings.Dropped
 
 // Merge makes a segment of the docs in order, whose new keys must increase. It
 // goes in a new file, synced as by Finish, or in memory if path is disk.InMemory. Inputs'
@@ -39,6 +36,7 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 		}
 		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())
 		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks)), signatures: newColumnReader(s)}
+		defer sources[i].signatures.release()
 	}
 	w, err := newWriter(ctx, path, small && staysSmall(path, text, len(order)), size)
 	if err != nil {
@@ -56,17 +54,8 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 			}
 		}
 		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.small() })
-		for _, source := range indexed {
-			source.advance()
-		}
 		merged, err = w.finish(indexed)
-		if err != nil {
-			return err
-		}
-		for _, source := range sources {
-			merged.inheritSlots(source)
-		}
-		return nil
+		return err
 	})
 	return merged, err
 }
@@ -81,7 +70,7 @@ func (w *Writer) reserve(inputs []*Segment) {
 }
 
 func (w *Writer) copyDoc(source *listSource, next Source) error {
-	const perDoc, perSignature = 200 * time.Nanosecond, 2 * time.Microsecond
+	const perDoc = 200 * time.Nanosecond
 	w.pacer.Did(perDoc)
 	from := source.from
 	info := from.Info(next.Doc)
@@ -89,21 +78,24 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 	if err := w.startDoc(info); err != nil {
 		return err
 	}
-	for block, end := from.Blocks(next.Doc); block < end; block++ {
+	first, end := from.Blocks(next.Doc)
+	for block := first; block < end; block++ {
 		if source.renumber[block] != dropped {
 			return fmt.Errorf("blob %s is named twice in a merge", info.ID)
 		}
 		source.renumber[block] = w.blocks
-		if from.small() && (w.indexer != nil || source.signatures == nil) {
+		switch {
+		case !from.small():
+			w.copyBlock(from, block)
+		case w.indexer != nil || source.signatures == nil:
 			w.indexBlock(source, block)
-			continue
-		}
-		w.copyBlock(from, block)
-		if from.small() {
-			w.signer.copy(w.blocks-1, source.signatures, block)
+		default:
+			w.copyBlock(from, block)
 			w.keptSlots = append(w.keptSlots, from.blockSlots[block].Load())
-			w.pacer.Did(perSignature)
 		}
+	}
+	if w.indexer == nil && source.signatures != nil && first < end {
+		w.signer.copy(source.renumber[first], source.signatures, first, end, w.pacer)
 	}
 	return w.check()
 }
@@ -147,69 +139,4 @@ func (s *Segment) requireChecksum(block, want, got uint32) {
 	if got != want {
 		s.fail("bad checksum for block %d", block)
 	}
-}
-
-// listSource reads one input's postings in slot order.
-type listSource struct {
-	from     *Segment
-	renumber []uint32 // the output's number for each block
-	// The next list. After the last, its slot is grams.Slots.
-	bucketReader
-	nextBucket uint32
-
-	signatures  *columnReader // nil unless they can be copied
-	definitions []Definition  // scratch space
-}
-
-// firstSlot returns the lowest slot for which a source has a list left, or grams.Slots.
-func firstSlot(sources []*listSource) uint32 {
-	first := uint32(grams.Slots)
-	for _, source := range sources {
-		first = min(first, source.slot)
-	}
-	return first
-}
-
-// takeLists appends the blocks that the sources have for a slot, and returns the slot that comes next.
-func takeLists(dst []uint32, sources []*listSource, slot uint32, pacer *sched.Pacer) (blocks []uint32, next uint32) {
-	for _, source := range sources {
-		if source.slot == slot {
-			pacer.Did(perList + time.Duration(source.count)*perPosting)
-			dst = source.take(dst)
-		}
-	}
-	return dst, firstSlot(sources)
-}
-
-func (l *listSource) advance() {
-	for !l.next(l.from) {
-		if l.nextBucket == l.from.bucketCount() {
-			l.slot = grams.Slots
-			return
-		}
-		l.bucketReader = l.from.readBucket(l.nextBucket)
-		l.nextBucket++
-	}
-}
-
-// take appends the next list's new block numbers, unordered, and moves on.
-func (l *listSource) take(dst []uint32) []uint32 {
-	kept, slot := len(dst), l.slot
-	dst = postings.AppendValues(dst, l.from.listData(l.listPlace), l.count, l.from.blocks)
-	renumber := l.renumber
-	for _, block := range dst[kept:] {
-		if int(block) >= len(renumber) {
-			l.from.fail("slot %d lists block %d", slot, block)
-		}
-		block = renumber[block]
-		if block != dropped {
-			dst[kept] = block
-			kept++
-		}
-	}
-	l.advance()
-	if l.slot <= slot {
-		l.from.fail("slot %d is out of order", l.slot)
-	}
-	return dst[:kept]
 }

@@ -1,12 +1,9 @@
 package segment
 
 import (
-	"sync"
-
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
-	"github.com/spur-search/spur/internal/search/planner"
 )
 
 // A small segment has its blocks' signatures in place of lists. They are stored
@@ -49,44 +46,18 @@ func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
 
 // slotsOf returns the slots under which lists would have a block of a small segment. Signatures admit a few more
 // blocks than lists do, and which those are depends on the rest of the segment. So the slots have the last word.
-// They take about three times the text's size, and are kept with the segment.
+// They take about one and a half times the text's size, and are kept with the segment.
 func (s *Segment) slotsOf(block uint32) grams.Set {
 	if known := s.blockSlots[block].Load(); known != nil {
 		return *known
 	}
-	space := slotSpaces.Get().(*slotSpace)
+	space := newBlockSpace()
+	defer space.release()
 	space.definitions = space.definitions[:0]
 	space.text = s.AppendDefining(space.text[:0], block, &space.definitions)
-	space.folded = planner.Fold(space.folded[:0], space.text)
-	space.slots = appendNameSlots(space.slots[:0], space.text, space.definitions, 0)
-	space.slots = grams.AppendTextSlots(grams.AppendRefiningSlots(space.slots, space.text), space.folded)
-	set := grams.NewSet(space.slots)
+	set := grams.NewSet(space.findAll(space.text, space.definitions, 0))
 	s.scratch.work += costOfSlots * len(space.text)
 	s.scratch.spend()
-	if len(space.text) <= longBlock {
-		slotSpaces.Put(space)
-	}
 	s.blockSlots[block].Store(&set)
 	return set
-}
-
-// slotSpace is scratch space for slotsOf.
-type slotSpace struct {
-	text, folded []byte
-	definitions  []Definition
-	slots        []uint32
-}
-
-var slotSpaces = sync.Pool{New: func() any { return new(slotSpace) }}
-
-// inheritSlots gives a merged segment the slots that have been found for an input's blocks.
-func (s *Segment) inheritSlots(source *listSource) {
-	if !s.small() {
-		return
-	}
-	for block, renumbered := range source.renumber {
-		if renumbered != dropped {
-			s.blockSlots[renumbered].Store(source.from.blockSlots[block].Load())
-		}
-	}
 }

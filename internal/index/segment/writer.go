@@ -8,15 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
-	"github.com/spur-search/spur/internal/index/segment/postings"
-	"github.com/spur-search/spur/internal/search/planner"
 )
 
 var errTooLarge = errors.New("too much for one segment")
@@ -37,17 +34,6 @@ type Writer struct {
 	*blockSpace
 }
 
-// blockSpace is scratch space for one block.
-type blockSpace struct {
-	folded, encoded []byte
-	slots           []uint32
-}
-
-// keptBlockSpace leaves the space that a very long line took to the collector.
-const keptBlockSpace = 64 << 10
-
-var blockSpaces = sync.Pool{New: func() any { return new(blockSpace) }}
-
 // Rough times, for a Pacer.
 const (
 	perIndexedByte = 40 * time.Nanosecond
@@ -63,7 +49,7 @@ const (
 func Build(ctx context.Context, docs []Doc) (*Segment, error) { return buildInMemory(ctx, docs, false) }
 
 // BuildSearched is Build for text that will be searched often while it waits for an index. It keeps each block's
-// slots, in three times the text's memory. Then neither a search nor the merge that indexes it has to find them.
+// slots, in about one and a half times the text's memory. Then neither a search nor the merge that indexes it has to find them.
 func BuildSearched(ctx context.Context, docs []Doc) (*Segment, error) {
 	return buildInMemory(ctx, docs, true)
 }
@@ -106,7 +92,7 @@ func newWriter(ctx context.Context, path disk.Path, small bool, sizeHint int) (*
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{out: out, pacer: sched.NewPacer(ctx), blockSpace: blockSpaces.Get().(*blockSpace)}
+	w := &Writer{out: out, pacer: sched.NewPacer(ctx), signer: signer{rows: grams.Rows}, blockSpace: newBlockSpace()}
 	w.pacer.Did(perOutput)
 	if !small {
 		w.indexer = indexers.Get().(*indexer)
@@ -163,42 +149,50 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 	w.textBytes += uint64(textSize)
 }
 
-// addBlock takes a block that starts at an offset of the text that its definitions refer to. Its slots may be nil.
-func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int, slots *grams.Set) {
+// addBlock takes a block that starts at an offset of the text that its definitions refer to. kept has its slots, if they are known.
+func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int, kept *grams.Set) {
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
 	if len(text) > hugeBlock && w.indexer != nil {
 		w.addHugeBlock(text, firstLine, definitions, offset)
 		return
 	}
-	w.folded = planner.Fold(pages.Grow(w.folded[:0], len(text)), text)
+	block := w.blocks
+	w.writeBlock(text, firstLine)
+	if w.indexer != nil {
+		w.indexer.add(block, w.slotsFrom(kept, text, definitions, offset))
+	} else {
+		w.signBlock(block, kept, text, definitions, offset)
+	}
+	w.pacer.Did(time.Duration(len(text)) * perIndexedByte)
+}
+
+func (w *Writer) writeBlock(text []byte, firstLine int) {
 	buffer := pages.Grow(w.out.buffer, len(text))
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
+		w.fold(text)
 		buffer = grams.AppendFilter(le.AppendUint32(buffer, uint32(grams.FilterSize(len(w.folded)))), w.folded)
 	} else {
 		w.startBlock(0, len(text))
 	}
 	w.out.buffer = w.appendRecord(buffer, text, firstLine)
 	w.out.spill()
+}
 
-	block := w.blocks - 1
+// signBlock is the end of addBlock for a small segment.
+func (w *Writer) signBlock(block uint32, kept *grams.Set, text []byte, definitions []Definition, offset int) {
+	var slots []uint32
 	switch {
-	case w.indexer != nil && slots != nil:
-		w.slots = slots.AppendTo(w.slots[:0])
-		w.indexer.addDistinct(block, w.slots)
-	case w.indexer != nil:
-		w.slots = grams.AppendRefiningSlots(appendNameSlots(w.slots[:0], text, definitions, offset), text)
-		w.indexer.add(block, w.folded, w.slots)
+	case kept != nil:
+		slots = w.slotsFrom(kept, text, definitions, offset)
+	case w.keepSlots && len(text) <= longBlock:
+		slots = w.findAll(text, definitions, offset)
+		kept = new(grams.NewSet(slots))
 	default:
-		w.slots = grams.AppendTextSlots(appendNameSlots(w.slots[:0], text, definitions, offset), w.folded)
-		w.signer.add(block, w.slots)
-		if w.keepSlots && len(text) <= longBlock {
-			w.slots = grams.AppendRefiningSlots(w.slots, text)
-			slots = new(grams.NewSet(w.slots))
-		}
-		w.keptSlots = append(w.keptSlots, slots)
+		slots = w.findSigned(text, definitions, offset)
 	}
-	w.pacer.Did(time.Duration(len(text)) * perIndexedByte)
+	w.signer.add(block, slots)
+	w.keptSlots = append(w.keptSlots, kept)
 }
 
 // appendRecord appends a block's text, with the definitions that have been encoded.
@@ -216,18 +210,6 @@ func (w *Writer) appendRecord(buffer, text []byte, firstLine int) []byte {
 	return buffer
 }
 
-// appendNameSlots appends the slots of a block's words and definitions. Its arguments are as for addBlock.
-func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
-	return appendDefinitionSlots(grams.AppendWordSlots(dst, text), text, definitions, offset)
-}
-
-func appendDefinitionSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
-	for _, d := range definitions {
-		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.Kind.IsMajor())
-	}
-	return dst
-}
-
 // Finish completes and opens the segment. It syncs the file, but not its folder.
 // If it fails, the file is removed.
 func (w *Writer) Finish() (*Segment, error) {
@@ -239,10 +221,10 @@ func (w *Writer) Finish() (*Segment, error) {
 func (w *Writer) Abort() {
 	w.out.discard()
 	w.signer.release()
-	if w.blockSpace != nil && cap(w.folded) <= keptBlockSpace {
-		blockSpaces.Put(w.blockSpace)
+	if w.blockSpace != nil {
+		w.blockSpace.release()
+		w.blockSpace = nil
 	}
-	w.blockSpace = nil
 	if w.indexer != nil {
 		w.indexer.release()
 		w.indexer = nil
@@ -283,11 +265,8 @@ func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 // rowCount shrinks a small segment's signatures until they are no larger than its text. Those of lines have one
 // size, so that which lines a query finds doesn't depend on the others.
 func (w *Writer) rowCount() int {
-	if w.ofLines {
-		return lineRows
-	}
-	count := grams.Rows
-	for count > rowBand && uint64(count*len(w.signer.columns)) > w.textBytes {
+	count := w.signer.rows
+	for !w.ofLines && count > rowBand && uint64(count*len(w.signer.columns)) > w.textBytes {
 		count /= 2
 	}
 	return count
@@ -300,50 +279,4 @@ func (w *Writer) write(data []byte) {
 		w.out.spill()
 		w.pacer.Did(time.Duration(len(piece)) * perCopiedByte)
 	}
-}
-
-func (w *Writer) writeLists(sources []*listSource) error {
-	start := w.out.size()
-	sorter := postings.NewSorter(w.blocks)
-	var blocks []uint32
-	nextMerged := firstSlot(sources)
-	for bin := range uint32(binCount) {
-		first, end := bin*binSlots, (bin+1)*binSlots
-		if nextMerged >= end && len(w.indexer.bins[bin]) == 0 {
-			continue
-		}
-		if err := w.check(); err != nil {
-			return err
-		}
-		w.indexer.sort(w.indexer.bins[bin])
-		w.pacer.Did(perBin)
-		for slot := first; slot < end; slot++ {
-			fresh := w.indexer.list(slot)
-			if len(fresh) == 0 && slot != nextMerged {
-				continue
-			}
-			blocks = blocks[:0]
-			if slot == nextMerged {
-				blocks, nextMerged = takeLists(blocks, sources, slot, w.pacer)
-			}
-			count := len(fresh) + len(blocks)
-			if count == 0 {
-				continue
-			}
-			w.indexer.directory.add(slot, count)
-			if len(blocks) == 0 {
-				w.out.buffer = postings.Append(w.out.buffer, fresh, w.blocks)
-			} else {
-				blocks = append(blocks, fresh...)
-				w.out.buffer = sorter.Append(w.out.buffer, blocks)
-			}
-			w.out.spill()
-			w.pacer.Did(perList + time.Duration(count)*perPosting)
-		}
-	}
-	w.listBytes = w.out.size() - start
-	entries, buckets := w.indexer.directory.finish(&w.footer, w.pacer)
-	w.write(entries)
-	w.write(buckets)
-	return nil
 }

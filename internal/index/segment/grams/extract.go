@@ -1,8 +1,11 @@
 package grams
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
-// The bits of a slot's state.
+// The bits of a trigram's state.
 const (
 	seen       = 1
 	isFrequent = 2
@@ -11,16 +14,22 @@ const (
 // stride is how many bytes are read between checks for room.
 const stride = 1024
 
-// Extractor finds the slots of blocks. It takes 3 MB, so reuse it.
+// Extractor finds the slots of blocks. It belongs to one goroutine until it is released.
+//
+// Whether a slot is new can't be predicted, so its loops count instead of branching.
 type Extractor struct {
-	state [Slots]uint8
-	found [TextSlots]uint32 // trigrams that span lines are never found, which leaves a spare place
-	sixes [stride]uint32
+	// Between calls, only the trigrams that span lines are seen, so that they are never reported.
+	trigrams [Trigrams]uint8
+	// others has a bit for each slot that is seen and isn't a trigram. A byte for each would crowd the processor's cache.
+	others [Slots/64 + 1]uint64
+	// These are for one stride.
+	newTrigrams, sixes [stride]uint32
+
+	foundTrigrams, found []uint32
 }
 
-// blankState marks trigrams that span lines as seen, so that they are never reported.
-var blankState = sync.OnceValue(func() []uint8 {
-	state := make([]uint8, Trigrams)
+var blankTrigrams = sync.OnceValue(func() *[Trigrams]uint8 {
+	state := new([Trigrams]uint8)
 	for t := range uint32(Trigrams) {
 		if spansLines(t) {
 			state[t] = seen
@@ -31,46 +40,50 @@ var blankState = sync.OnceValue(func() []uint8 {
 	return state
 })
 
-// NewExtractor returns an Extractor, for use by one goroutine at a time.
-func NewExtractor() *Extractor {
-	e := new(Extractor)
-	copy(e.state[:], blankState())
-	return e
-}
+var extractors = sync.Pool{New: func() any { return &Extractor{trigrams: *blankTrigrams()} }}
 
-// Slots returns the distinct grams of text, unordered. They are valid until the next call.
-// Whether a gram is new can't be predicted, so the loops count instead of branching.
-func (e *Extractor) Slots(text []byte) []uint32 {
+// NewExtractor returns an Extractor, which should be released, since it takes 400 KB.
+func NewExtractor() *Extractor { return extractors.Get().(*Extractor) }
+
+// Release lets another user have the Extractor.
+func (e *Extractor) Release() { extractors.Put(e) }
+
+// Slots returns the grams of a folded text and some more slots, each once and in no order. They are valid until the next call.
+// None of more may be a trigram.
+func (e *Extractor) Slots(text []byte, more []uint32) []uint32 {
+	trigrams, found := e.foundTrigrams[:0], e.appendUnseen(e.found[:0], more)
 	var at position
-	var n uint32
-	for ; len(text) > 0; text = text[min(stride, len(text)):] {
-		var sixes uint32
-		at, n, sixes = e.scan(text[:min(stride, len(text))], at, n)
-		for _, hash := range e.sixes[:sixes] {
-			slot := Trigrams + hash%sixgrams
-			e.found[n%TextSlots] = slot
-			n += uint32(e.state[slot] ^ seen)
-			e.state[slot] = seen
-		}
+	for part := range slices.Chunk(text, stride) {
+		var newTrigrams, sixes uint32
+		at, newTrigrams, sixes = e.scan(part, at)
+		trigrams = append(trigrams, e.newTrigrams[:newTrigrams]...)
+		found = e.appendUnseen(found, e.sixes[:sixes])
 	}
-	for _, slot := range e.found[:n] {
-		e.state[slot] &^= seen
+	for _, slot := range trigrams {
+		e.trigrams[slot%Trigrams] &^= seen
 	}
-	return e.found[:n]
+	e.forget(found)
+	e.foundTrigrams, e.found = trigrams, append(found, trigrams...)
+	return e.found
 }
 
-// Distinct drops the repeats from some slots that aren't from Slots, in place.
-func (e *Extractor) Distinct(slots []uint32) []uint32 {
-	n := 0
+func (e *Extractor) appendUnseen(dst, slots []uint32) []uint32 {
+	n := len(dst)
+	dst = slices.Grow(dst, len(slots))[:n+len(slots)]
 	for _, slot := range slots {
-		slots[n] = slot
-		n += int(e.state[slot] ^ seen)
-		e.state[slot] = seen
+		word := &e.others[slot/64]
+		dst[n] = slot
+		n += int(^*word >> (slot % 64) & 1)
+		*word |= 1 << (slot % 64)
 	}
-	for _, slot := range slots[:n] {
-		e.state[slot] = 0
+	return dst[:n]
+}
+
+// forget takes all that appendUnseen has given.
+func (e *Extractor) forget(slots []uint32) {
+	for _, slot := range slots {
+		e.others[slot/64] = 0
 	}
-	return slots[:n]
 }
 
 // position is what a scan remembers of the bytes behind it.
@@ -79,22 +92,48 @@ type position struct {
 	frequent uint32 // whether the trigram that ends at each is frequent
 }
 
-// scan adds new trigrams to found[n:], and puts sampled 6-grams in sixes.
-func (e *Extractor) scan(text []byte, at position, n uint32) (_ position, found, sixes uint32) {
+// scan fills newTrigrams, and puts the slots of sampled 6-grams in sixes.
+func (e *Extractor) scan(text []byte, at position) (_ position, newTrigrams, sixes uint32) {
 	const four = isFrequent * 0b1111
 	history, run := at.history, at.frequent
 	for _, b := range text {
 		history = history<<6 | uint64(codes[b])
 		trigram := uint32(history % Trigrams)
-		state := uint32(e.state[trigram])
-		e.state[trigram] = uint8(state | seen)
-		e.found[n%TextSlots] = trigram
-		n += ^state & seen
+		state := uint32(e.trigrams[trigram])
+		e.trigrams[trigram] = uint8(state | seen)
+		e.newTrigrams[newTrigrams%stride] = trigram
+		newTrigrams += ^state & seen
 
 		run = run*2 + state&isFrequent
 		hash := sixgram(history)
-		e.sixes[sixes%stride] = hash
+		e.sixes[sixes%stride] = Trigrams + hash
 		sixes += ((^run&four | hash/sixgrams) - 1) >> 31
 	}
-	return position{history, run}, n, sixes
+	return position{history, run}, newTrigrams, sixes
+}
+
+// AppendTextSlots appends the grams of a folded text.
+func AppendTextSlots(dst []uint32, text []byte) []uint32 {
+	e := NewExtractor()
+	defer e.Release()
+	return append(withoutRepeatsIfLong(dst), e.Slots(text, nil)...)
+}
+
+// appendSlot keeps a list of slots from growing without bound, since a line of 100 MB has up to 200 million.
+func appendSlot(dst []uint32, slot uint32) []uint32 { return append(withoutRepeatsIfLong(dst), slot) }
+
+func withoutRepeatsIfLong(slots []uint32) []uint32 {
+	if len(slots) < 2*Slots {
+		return slots
+	}
+	return Distinct(slots)
+}
+
+// Distinct drops the repeats from some slots, in place.
+func Distinct(slots []uint32) []uint32 {
+	e := NewExtractor()
+	defer e.Release()
+	slots = e.appendUnseen(slots[:0], slots)
+	e.forget(slots)
+	return slots
 }

@@ -52,13 +52,13 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		text := randomText(r)
-		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text))), "seed %d", seed)
+		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text, nil))), "seed %d", seed)
 		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
 		slots := AppendTextSlots(nil, text)
-		signatures.Add(5, slots)
-		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(Distinct(slices.Clone(slots)))), "seed %d", seed)
+		signatures.Add(5, slots, Rows)
 		set := NewSet(slots)
+		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(set.AppendTo(nil))), "seed %d", seed)
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
@@ -73,10 +73,28 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 	}
 }
 
+func TestASetHasItsSlotsAndNoOthers(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	for _, size := range []int{0, 1, 40, 1000, 200_000} {
+		in := map[uint32]bool{}
+		for len(in) < size {
+			in[Slots-1-r.Uint32N(Slots)] = true
+		}
+		slots := slices.Sorted(maps.Keys(in))
+		set := NewSet(slots)
+		require.Equal(t, slots, slices.Sorted(slices.Values(set.AppendTo([]uint32{7})[1:])))
+		for slot := range uint32(Slots) {
+			if set.Has(slot) != in[slot] {
+				t.Fatalf("slot %d of a set of %d", slot, size)
+			}
+		}
+	}
+}
+
 func TestTextWithEveryTrigramFits(t *testing.T) {
 	text := make([]byte, 8<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(text)
-	trigrams := slices.DeleteFunc(NewExtractor().Slots(text), func(slot uint32) bool { return slot >= Trigrams })
+	trigrams := slices.DeleteFunc(NewExtractor().Slots(text, nil), func(slot uint32) bool { return slot >= Trigrams })
 	require.Greater(t, len(trigrams), 63*63*63*99/100)
 	require.LessOrEqual(t, len(trigrams), 63*63*63)
 }

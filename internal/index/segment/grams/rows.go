@@ -7,13 +7,15 @@ const Rows = 1 << 13
 // Signatures holds the signatures of eight blocks, one in each bit of its bytes.
 type Signatures [Rows]byte
 
-// Add records slots of block i, from 0 to 7. None may be a refinement's.
-func (s *Signatures) Add(i uint32, slots []uint32) {
-	bit := byte(1) << (i & 7)
+// Add records slots of block i, from 0 to 7, in the first so many rows. Those are a power of two.
+func (s *Signatures) Add(i uint32, slots []uint32, rows int) {
+	bit, last := byte(1)<<(i&7), uint32(rows-1)%Rows
 	for _, slot := range slots {
-		s[slotRow(slot)] |= bit
+		if slot < firstMark {
+			s[slotRow(slot)&last] |= bit
+		}
 		if isWord(slot) {
-			s[familyRow(slot)] |= bit
+			s[familyRow(slot)&last] |= bit
 		}
 	}
 }

@@ -1,25 +1,71 @@
 package postings
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
 
-// AppendValues decodes a whole list. data must hold its Size and Slack.
-func AppendValues(dst []uint32, data []byte, count, universe uint32) []uint32 {
+// Dropped stands for the new number of a value that AppendRenumbered leaves out.
+const Dropped = math.MaxUint32
+
+// AppendRenumbered decodes a whole list, and appends the new number of each value. There is one for each of the universe.
+// data must hold the list's Size and Slack. It reports false if it finds that those bytes are no such list.
+func AppendRenumbered(dst []uint32, data []byte, count uint32, renumber []uint32) (_ []uint32, ok bool) {
+	universe, kept := uint32(len(renumber)), 0
+	dst = slices.Grow(dst, int(count))
+	out := dst[len(dst):][:count]
 	if Dense(count, universe) {
-		return appendOnes(dst, data, 0, uint(universe), 0)
+		kept, ok = renumberBitmap(out, data, renumber)
+	} else {
+		kept, ok = shapeOf(count, universe).renumber(out, data, renumber)
 	}
-	s, start := shapeOf(count, universe), len(dst)
-	dst = appendOnes(dst, data, s.highs, s.end, 0)
-	at, width := s.lows, s.width&31
-	mask := uint32(1)<<width - 1
-	values := dst[start:]
-	for i, position := range values {
-		values[i] = (position-uint32(i))<<width | uint32(load(data, at))&mask
-		at += width
+	return dst[:len(dst)+kept], ok
+}
+
+// isKept is 0 for Dropped, and otherwise 1. Which it is can't be predicted, so loops count instead of branching.
+func isKept(number uint32) int { return int(1 - (uint64(number)+1)>>32) }
+
+func renumberBitmap(out []uint32, data []byte, renumber []uint32) (kept int, ok bool) {
+	for first := 0; first < len(renumber); first += 64 {
+		numbers := renumber[first:min(first+64, len(renumber))]
+		word := load(data, uint(first)) & (math.MaxUint64 >> ((64 - len(numbers)) & 63))
+		if kept+bits.OnesCount64(word) > len(out) {
+			return 0, false
+		}
+		for ; word != 0; word &= word - 1 {
+			number := numbers[bits.TrailingZeros64(word)]
+			out[kept] = number
+			kept += isKept(number)
+		}
 	}
-	return dst
+	return kept, true
+}
+
+func (s shape) renumber(out []uint32, data []byte, renumber []uint32) (kept int, ok bool) {
+	width := s.width & 31
+	mask, low := uint64(1)<<width-1, s.lows
+	// A value's bucket is the position of its 1 among the highs, less the values before it. That is base plus its place in word.
+	at, base := s.highs, uint(0)
+	word := load(data, at) & spanMask
+	for range out {
+		for word == 0 {
+			at, base = at+span, base+span
+			if at >= s.end {
+				return 0, false
+			}
+			word = load(data, at) & spanMask
+		}
+		value := uint64(base+uint(bits.TrailingZeros64(word)))<<width | load(data, low)&mask
+		if value >= uint64(len(renumber)) {
+			return 0, false
+		}
+		number := renumber[value]
+		out[kept] = number
+		kept += isKept(number)
+		word, base, low = word&(word-1), base-1, low+width
+	}
+	return kept, true
 }
 
 // appendOnes appends the positions of the 1 bits in [start, end). That of start is first.
@@ -31,63 +77,4 @@ func appendOnes(dst []uint32, data []byte, start, end uint, first uint32) []uint
 		}
 	}
 	return dst
-}
-
-// insertionLimit is the longest list that is quicker to sort by comparing.
-const insertionLimit = 6
-
-// Sorter encodes unordered lists in linear time, through a bitmap of the
-// universe and a summary of which of its words are in use.
-type Sorter struct {
-	universe       uint32
-	words, summary []uint64
-}
-
-// NewSorter returns a Sorter for values below universe.
-func NewSorter(universe uint32) *Sorter {
-	return &Sorter{universe, make([]uint64, universe/64+1), make([]uint64, universe/64/64+1)}
-}
-
-// Append is like the function Append for distinct values in any order. It overwrites them.
-func (s *Sorter) Append(dst []byte, values []uint32) []byte {
-	switch {
-	case Dense(uint32(len(values)), s.universe): // A bitmap takes them in any order.
-	case len(values) <= insertionLimit:
-		slices.Sort(values)
-	default:
-		values = slices.Grow(values, 2)
-		s.mark(values)
-		s.collect(values[:len(values)+2])
-	}
-	return Append(dst, values, s.universe)
-}
-
-func (s *Sorter) mark(values []uint32) {
-	words, summary := s.words, s.summary
-	for _, v := range values {
-		words[v>>6] |= 1 << (v & 63)
-		summary[v>>12] |= 1 << (v >> 6 & 63)
-	}
-}
-
-// collect moves the marked values to out, which has two places to spare. Most words
-// have one or two, so it writes two without asking, which saves a mispredicted branch.
-func (s *Sorter) collect(out []uint32) {
-	words, n := s.words, 0
-	for i, used := range s.summary {
-		for ; used != 0; used &= used - 1 {
-			k := i*64 + bits.TrailingZeros64(used)
-			word, base := words[k], uint32(k*64)
-			words[k] = 0
-			end := n + bits.OnesCount64(word)
-			for ; n < end; n += 2 {
-				out[n] = base + uint32(bits.TrailingZeros64(word))
-				word &= word - 1
-				out[n+1] = base + uint32(bits.TrailingZeros64(word))
-				word &= word - 1
-			}
-			n = end
-		}
-	}
-	clear(s.summary)
 }

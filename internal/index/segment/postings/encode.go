@@ -39,10 +39,8 @@ func Dense(count, universe uint32) bool { return uint64(count)*denseGap >= uint6
 
 func shapeOf(count, universe uint32) shape {
 	width := uint(bits.Len32(universe) - bits.Len32(count))
-	if uint64(count)<<width > uint64(universe) {
-		width--
-	}
-	lastBucket := uint(universe-1) >> width
+	width -= uint((uint64(universe) - uint64(count)<<(width&63)) >> 63) // If that is too wide, which can't be predicted.
+	lastBucket := uint(universe-1) >> (width & 63)
 	lows := lastBucket / skipBuckets * 32
 	highs := lows + uint(count)*width
 	return shape{width: width, lows: lows, highs: highs, end: highs + uint(count) + lastBucket + 1}
@@ -56,24 +54,46 @@ func Size(count, universe uint32) int {
 	return int(shapeOf(count, universe).end+7) / 8
 }
 
-// Append encodes values, which must be increasing, below universe and not empty.
+// Append encodes values, which must be below universe and not empty. They must be increasing, unless they are Dense.
 func Append(dst []byte, values []uint32, universe uint32) []byte {
 	count := uint32(len(values))
-	size := Size(count, universe)
-	dst = slices.Grow(dst, size+Slack)
-	out := dst[len(dst) : len(dst)+size+Slack]
-	clear(out)
 	if Dense(count, universe) {
+		dst, out := extend(dst, Size(count, universe))
 		for _, v := range values {
 			out[v>>3] |= 1 << (v & 7)
 		}
-	} else {
-		s := shapeOf(count, universe)
-		s.putSkips(out, values)
-		s.putLows(out, values)
-		s.putHighs(out, values)
+		return dst
 	}
-	return dst[:len(dst)+size]
+	s := shapeOf(count, universe)
+	size := int(s.end+7) / 8
+	if s.end <= 64 {
+		return binary.LittleEndian.AppendUint64(dst, s.inOneWord(values))[:len(dst)+size]
+	}
+	dst, out := extend(dst, size)
+	s.putSkips(out, values)
+	s.putLows(out, values)
+	s.putHighs(out, values)
+	return dst
+}
+
+// extend appends so many zeros, and returns them with Slack more.
+func extend(dst []byte, size int) (longer, added []byte) {
+	dst = slices.Grow(dst, size+Slack)
+	added = dst[len(dst) : len(dst)+size+Slack]
+	clear(added)
+	return dst[:len(dst)+size], added
+}
+
+// inOneWord encodes a list of up to 64 bits. Most lists of a small segment are so short.
+func (s shape) inOneWord(values []uint32) (word uint64) {
+	width := s.width & 31
+	mask := uint32(1)<<width - 1
+	low, high := uint(0), s.highs
+	for _, v := range values {
+		word |= uint64(v&mask)<<(low&63) | 1<<((high+uint(v>>width))&63)
+		low, high = low+width, high+1
+	}
+	return word
 }
 
 func (s shape) putSkips(out []byte, values []uint32) {

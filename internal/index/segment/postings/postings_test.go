@@ -52,9 +52,19 @@ func TestListsDecodeToWhatWasEncoded(t *testing.T) {
 		for range 2 {
 			shuffled := slices.Clone(values)
 			r.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-			require.Equal(t, data, sorter.Append(nil, shuffled), "seed %d", seed)
+			require.Equal(t, values, sorter.Sort(shuffled), "seed %d", seed)
 		}
-		require.True(t, slices.Equal(values, AppendValues(nil, withSlack(r, data), count, universe)), "seed %d", seed)
+		renumber := make([]uint32, universe)
+		var want []uint32
+		for _, v := range values {
+			renumber[v] = Dropped
+			if r.IntN(9) > 0 {
+				renumber[v] = r.Uint32N(Dropped)
+				want = append(want, renumber[v])
+			}
+		}
+		got, ok := AppendRenumbered(nil, withSlack(r, data), count, renumber)
+		require.True(t, ok && slices.Equal(want, got), "seed %d", seed)
 	}
 }
 
@@ -104,7 +114,7 @@ func TestGarbageStaysInOrderAndWithinItsRange(t *testing.T) {
 		for i := range data {
 			data[i] = byte(r.Uint32()) & mask
 		}
-		AppendValues(nil, data, count, universe)
+		AppendRenumbered(nil, data, count, make([]uint32, universe))
 		list := Open(stored(data[:len(data)-Slack]), 0, count, universe)
 		var buffers Buffers
 		for from := uint32(0); from < universe; {

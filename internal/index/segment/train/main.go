@@ -81,7 +81,7 @@ func frequentTrigrams(samples []sample) []byte {
 	counts := make([]int, grams.Slots)
 	extractor := grams.NewExtractor()
 	for _, s := range samples {
-		for _, slot := range extractor.Slots(planner.Fold(nil, s.text)) {
+		for _, slot := range extractor.Slots(planner.Fold(nil, s.text), nil) {
 			counts[slot]++
 		}
 	}
