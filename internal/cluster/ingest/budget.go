@@ -89,15 +89,29 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (turn, error) {
 	defer cancel()
 	first := b.line.claim(who)
 	defer first.end()
-	if first.take(ctx, 1) && b.starts.Wait(ctx) == nil && wait.Sleep(ctx, b.pauseForSearches()) {
-		select {
-		case b.turns <- struct{}{}:
-			release := sync.OnceFunc(func() { <-b.turns })
-			return turn{time.AfterFunc(longestTurn, release), release}, nil
-		case <-ctx.Done():
-		}
+	mayBegin := first.take(ctx, 1) &&
+		holdLine(ctx, forShards, b.starts.Wait) &&
+		holdLine(ctx, forSearches, b.awaitSearches) &&
+		holdLine(ctx, forCores, b.takeTurn)
+	if !mayBegin {
+		return turn{}, b.places.refusal()
 	}
-	return turn{}, b.places.refusal()
+	release := sync.OnceFunc(func() { <-b.turns })
+	return turn{time.AfterFunc(longestTurn, release), release}, nil
+}
+
+func (b *budget) takeTurn(ctx context.Context) error {
+	select {
+	case b.turns <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *budget) awaitSearches(ctx context.Context) error {
+	wait.Sleep(ctx, b.pauseForSearches())
+	return ctx.Err()
 }
 
 // pauseForSearches spaces the turns while searches wait. Much of a push's work, as in net/http and the garbage collector, can't wait for idleness.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -20,7 +21,20 @@ var (
 	// inStore waits for the push's group, and for that to be written. inWrite is the writing alone, once for each group.
 	inStore, inWrite = stageSeconds.WithLabelValues("store"), stageSeconds.WithLabelValues("write")
 	inAccept         = stageSeconds.WithLabelValues("accept")
+
+	lineHeld = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_push_line_held_seconds_total", Help: "The time for which this gateway's line of pushes stood still, by what it waited for.",
+	}, []string{"for"})
+	forShards, forSearches, forCores = lineHeld.WithLabelValues("shards"), lineHeld.WithLabelValues("searches"), lineHeld.WithLabelValues("cores")
 )
+
+// holdLine times one wait of the first push in line, and reports whether it ended well.
+func holdLine(ctx context.Context, cause prometheus.Counter, await func(context.Context) error) bool {
+	began := time.Now()
+	err := await(ctx)
+	cause.Add(time.Since(began).Seconds())
+	return err == nil
+}
 
 // observe ends a stage.
 func observe(stage prometheus.Observer, began time.Time) { stage.Observe(time.Since(began).Seconds()) }
