@@ -149,7 +149,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	defer idler.Close()
 	cfg.Ingester = ingest.New(ingest.Config{
 		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
-		AwaitIdle: idler.Await, SearchDelay: cfg.Queue.SearchDelay,
+		AwaitIdle: idler.Await, AwaitSearches: cfg.Queue.AwaitPushTurn,
 	})
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())

@@ -21,8 +21,6 @@ const (
 	leastRate = 30
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
 	fewestDelays = 3
-	// Pushes wait before searches do. So beside pushes, no bound is set until those that had begun have had pushesGiveWay to end.
-	pushesGiveWay = 700 * time.Millisecond
 	// The bound is lifted once it is unusedBy times what is asked for.
 	unusedBy = 3
 	// While more searches wait than can begin in longestLine, each is refused after one part in impatience of its patience.
@@ -49,12 +47,8 @@ type intake struct {
 	turns   *rate.Limiter
 	ceiling float64
 
-	// lastDelay is what the last search found, at lastSeen.
-	lastDelay time.Duration
-	lastSeen  time.Time
-
-	// lastPush is when a push last asked for that. overloadedSince is when the steps that were overloaded began, or zero.
-	lastPush, overloadedSince time.Time
+	// pushes give way first. No search is held back until they have.
+	pushes pushCeiling
 
 	// These are for the step that began at since.
 	since  time.Time
@@ -64,17 +58,6 @@ type intake struct {
 
 // Watch has the queue hold new searches back while delay is long. That says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
-
-// SearchDelay returns how long searches now wait for the gateways' cores, or zero if none has come lately. Each push asks before it begins, and gives way by it.
-func (q *Queue) SearchDelay() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.intake.lastPush = time.Now()
-	if time.Since(q.intake.lastSeen) > intakeStep {
-		return 0
-	}
-	return q.intake.lastDelay
-}
 
 func (in *intake) hasTurn(now time.Time) bool { return in.turns == nil || in.turns.TokensAt(now) >= 1 }
 
@@ -96,7 +79,6 @@ func (in *intake) limit() float64 {
 // observe takes the delay that a search has found on its arrival.
 func (in *intake) observe(delay time.Duration, now time.Time) {
 	in.delays = append(in.delays, delay)
-	in.lastDelay, in.lastSeen = delay, now
 	if now.Sub(in.since) >= intakeStep && len(in.delays) >= fewestDelays {
 		in.endStep(now)
 	}
@@ -115,13 +97,9 @@ func (in *intake) endStep(now time.Time) {
 	asked, used := float64(len(in.delays))/lasted.Seconds(), float64(in.begun)/lasted.Seconds()
 	in.since, in.delays, in.begun = now, in.delays[:0], 0
 	overloaded := median > toleratedDelay
-	if !overloaded {
-		in.overloadedSince = time.Time{}
-	} else if in.overloadedSince.IsZero() {
-		in.overloadedSince = now
-	}
+	pushesGiveWay := in.pushes.endStep(median, lasted, now)
 	switch {
-	case in.turns == nil && now.Sub(in.lastPush) < pushesGiveWay && now.Sub(in.overloadedSince) < pushesGiveWay:
+	case in.turns == nil && pushesGiveWay:
 	case in.turns == nil && overloaded && used > leastRate:
 		in.ceiling = firstCeiling * used
 		in.turns = rate.NewLimiter(rate.Limit(in.ceiling), fewestDelays)

@@ -108,15 +108,3 @@ func TestTheShardsTimeChangesNoRefusalAtTheIntake(t *testing.T) {
 		require.Equal(t, math.Inf(1), g.queue.State().Intake)
 	})
 }
-
-func TestNoSearchIsHeldBackUntilPushesHaveHadTimeToGiveWay(t *testing.T) {
-	began := time.Now()
-	in := &intake{since: began}
-	for now := began; in.turns == nil; now = now.Add(time.Millisecond) {
-		require.Less(t, now.Sub(began), 2*pushesGiveWay)
-		in.lastPush = now
-		in.observe(2*toleratedDelay, now)
-		in.take(now)
-	}
-	require.Greater(t, in.lastSeen.Sub(began), pushesGiveWay)
-}

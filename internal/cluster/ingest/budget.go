@@ -10,7 +10,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
@@ -27,8 +26,8 @@ const (
 	turnsPerCore = 32
 	// longestTurn ends the turn of a push that waits for its client or the store, and not for a core.
 	longestTurn = 100 * time.Millisecond
-	// calmDelay is the longest that a search waits for a core until the cores are full.
-	calmDelay = 10 * time.Millisecond
+	// A chunk of a large push is as much work as pushesPerChunk usual ones.
+	pushesPerChunk = 4
 	// leastRate pushes a second begin whatever the shards' backlog. So a person's push waits little behind an import,
 	// and the gateway soon hears of a higher rate. It goes by firstRate until it has heard any.
 	leastRate, firstRate = 10, 1000
@@ -39,19 +38,19 @@ const (
 //  1. It takes a place, or is refused at once. A place stands for a connection and the little memory that a usual push needs.
 //  2. Only its header is read. It then waits in line, where tokens take turns, and a token's owners do. So an import delays only itself,
 //     and what waits costs no work. A few pushes for each core have a turn at once, from there until they are parsed.
-//     They begin no faster than the catalog says that shards can index them.
+//     They begin no faster than the catalog says that shards can index them, nor than the searches' queue allows.
 //  3. Its first megabyte arrives as it was sent, in spare memory or else on disk. So a slow client holds nothing that another waits for.
 //  4. If that was all of it, it is small. It takes its memory from a pool that never waits for a client, or for a large push.
 //  5. Otherwise it waits for the pool of large pushes, holding nothing. It then streams, and gives most of its memory back whenever its client is slow.
 //     A line that is too long for that memory arrives on disk first.
 //
-// All along, pushes work only while the process has nothing else to do: see cores. So the line moves as fast as searches allow, and no
-// rate has to be guessed. When it is full, a refusal tells each client when there will be room for it, so retries come no faster than they are served.
+// All along, pushes work only while the process has nothing else to do: see cores. When the line is full,
+// a refusal tells each client when there will be room for it, so retries come no faster than they are served.
 type budget struct {
 	places places
 	// The holder of line is the next to have a turn.
 	line                         *pool
-	searchDelay                  func() time.Duration
+	awaitSearches                func(context.Context) error
 	starts                       *rate.Limiter
 	turns                        chan struct{}
 	ahead                        aheadFile
@@ -59,12 +58,12 @@ type budget struct {
 	cores                        *cores
 }
 
-func newBudget(awaitIdle func(), searchDelay func() time.Duration) *budget {
+func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *budget {
 	return &budget{
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
 		line:   newPool(1), turns: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
-		cores: newCores(awaitIdle), searchDelay: searchDelay, starts: rate.NewLimiter(firstRate, firstRate),
+		cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
 	}
 }
 
@@ -109,14 +108,14 @@ func (b *budget) takeTurn(ctx context.Context) error {
 	}
 }
 
-func (b *budget) awaitSearches(ctx context.Context) error {
-	wait.Sleep(ctx, b.pauseForSearches())
-	return ctx.Err()
-}
-
-// pauseForSearches spaces the turns while searches wait. Much of a push's work, as in net/http and the garbage collector, can't wait for idleness.
-func (b *budget) pauseForSearches() time.Duration {
-	return min((b.searchDelay()-calmDelay)/4, time.Second/leastRate)
+// awaitChunkTurn lets searches hold a large push back, as they do new ones.
+func (b *budget) awaitChunkTurn(ctx context.Context) error {
+	for range pushesPerChunk {
+		if err := b.awaitSearches(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // followRate takes the catalog's GetRepoResponse.push_rate. A second's worth may begin at once.

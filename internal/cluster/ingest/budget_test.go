@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,19 +93,25 @@ func TestClientsThatComeBackWhenTheyAreToldFindRoom(t *testing.T) {
 	})
 }
 
-func TestPushesBeginFurtherApartWhileSearchesWait(t *testing.T) {
-	for delay, apart := range map[time.Duration]time.Duration{calmDelay: 0, 3 * calmDelay: calmDelay / 2, time.Minute: time.Second / leastRate} {
-		synctest.Test(t, func(t *testing.T) {
-			c, began := newCluster(t), time.Now()
-			c.budget.searchDelay = func() time.Duration { return delay }
-			var pushes sync.WaitGroup
-			for i := range 10 {
-				pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i))) })
-			}
-			pushes.Wait()
-			require.Equal(t, 10*apart, time.Since(began))
-		})
-	}
+func TestPushesAndTheChunksOfLargeOnesWaitForSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const apart = 10 * time.Millisecond
+		c, began := newCluster(t), time.Now()
+		c.budget.awaitSearches = func(context.Context) error {
+			time.Sleep(apart)
+			return nil
+		}
+		var pushes sync.WaitGroup
+		for i := range 10 {
+			pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i))) })
+		}
+		pushes.Wait()
+		require.Equal(t, 10*apart, time.Since(began))
+
+		began = time.Now()
+		c.must(full("c1"), bulk("v", 300, 8000)...) // It has three chunks.
+		require.Equal(t, (1+2*pushesPerChunk)*apart, time.Since(began))
+	})
 }
 
 func TestAFloodAcrossManyOwnersKeepsToItsTurnsAndLeavesRoomForAPersonsPush(t *testing.T) {

@@ -55,8 +55,8 @@ type Config struct {
 	Holder string
 	// AwaitIdle, if set, is a sched.Idler's Await, by which pushes give way to searches.
 	AwaitIdle func()
-	// SearchDelay, if set, is an admit.Queue's.
-	SearchDelay func() time.Duration
+	// AwaitSearches, if set, is an admit.Queue's AwaitPushTurn.
+	AwaitSearches func(context.Context) error
 }
 
 // catalogTimeout outlasts the election of a new leader several times over.
@@ -77,10 +77,10 @@ func New(cfg Config) *Ingester {
 	if cfg.AwaitIdle == nil {
 		cfg.AwaitIdle = func() {}
 	}
-	if cfg.SearchDelay == nil {
-		cfg.SearchDelay = func() time.Duration { return 0 }
+	if cfg.AwaitSearches == nil {
+		cfg.AwaitSearches = context.Context.Err
 	}
-	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.SearchDelay)}
+	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
 	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)
 	in.cfg.Catalog = provingCatalog{cfg.Catalog, in.prover}

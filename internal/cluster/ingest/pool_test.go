@@ -179,6 +179,27 @@ func TestTokensTakeTurnsAndSoDoATokensOwners(t *testing.T) {
 	})
 }
 
+func TestAPushThatCannotFitBlocksNoneThatCan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newSharedPool(t)
+		first, second, third := pool.newClaim("admin"), pool.newClaim("admin"), pool.newClaim("admin")
+		require.True(t, ask(t, second, 1)())
+		require.True(t, ask(t, third, 30)())
+		require.True(t, ask(t, first, 100)())
+
+		secondGoesOn := ask(t, second, 65)
+		require.False(t, secondGoesOn())
+		require.True(t, ask(t, first, 65)(), "a push that asks later passes it")
+		thirdGoesOn := ask(t, third, 10)
+		require.False(t, thirdGoesOn())
+		first.give(165 - 80)
+		require.True(t, thirdGoesOn(), "so does one that waited behind it")
+		require.False(t, secondGoesOn())
+		first.end()
+		require.True(t, secondGoesOn())
+	})
+}
+
 func TestSmallerPushesCannotKeepALargerOneOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newSharedPool(t)

@@ -282,6 +282,9 @@ func (p *push) readFiles(ctx context.Context, c *chunk) (err error) {
 		if p.lines.done {
 			return takeAll()
 		}
+		if err := p.in.budget.awaitChunkTurn(ctx); err != nil {
+			return err
+		}
 		c, err = p.nextChunk(ctx, takeAll)
 		if err != nil {
 			return err

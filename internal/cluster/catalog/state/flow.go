@@ -1,6 +1,7 @@
 package state
 
 import (
+	"sort"
 	"time"
 )
 
@@ -9,9 +10,12 @@ const (
 	sliceWork = 8 << 10
 	// Larger pushes are staged apart, so mostWork is all that one can cost the others.
 	mostWork = 2 << 20
-	// The backlog may be what was published in the last flowWindow, and spareWork more. A core indexes that in a few seconds.
-	flowWindow = 3 * time.Second
+	// The backlog may be what shards index in flowWindow, and spareWork more. A core indexes that in a few seconds.
+	// Shards that barely keep up are two to three seconds behind, and that must hold no push back. A flood may keep them ten behind.
+	flowWindow = 5 * time.Second
 	spareWork  = 16 << 20
+	// shortestSpan holds a few entries of the log, which publish pushes in batches.
+	shortestSpan = 250 * time.Millisecond
 	// In a wide cluster it is spareWorkPerShard for each, which on 2,000 is eight seconds of the peak.
 	spareWorkPerShard = 256 << 10
 	// A push that has been pending for stuckAfter waits for one shard that is in trouble, or is huge. Holding others back wouldn't help it.
@@ -20,48 +24,62 @@ const (
 
 // flow bounds the backlog of pushes that shards have yet to index, by telling gateways how many may begin each second.
 //
-// The bound follows what shards have lately done, so it needs no knowledge of their cores, and falls when searches take those.
-// The rate would fill the room under it in a second. While shards keep up, the backlog is short, and the rate is about three times
-// the present one, so a load is soon at full speed. When they don't, it settles at theirs, with a backlog of two seconds and the spare.
+// The bound follows the shards' speed, so it needs no knowledge of their cores, and falls when searches take those. Their speed is
+// what they have published since the oldest pending push was accepted, for they have had work all that time. So a load that starts
+// from nothing is at full speed as soon as its first pushes are published. If the whole window gives more, that counts, so a stall holds nothing back at once.
+//
+// The rate would fill the room under the bound in a second. While shards keep up, the backlog is short, and the rate is about five times
+// the present one. When they don't, it settles at theirs, with a backlog of four seconds and the spare.
 // Each gateway may use all of it, since the load may be on one alone. Together they overshoot only until their pushes have landed.
 //
 // It is no part of the state that is stored: a catalog that starts has a rate within seconds.
 type flow struct {
-	// settled holds the pushes of the last flowWindow, oldest first, and work their sum.
-	settled []settledWork
-	work    uint64
+	// settled holds the pushes of the last flowWindow, oldest first.
+	settled []settledPush
+	// work is that of all pushes that were ever settled. Only differences of it count, so it may wrap around.
+	work uint64
 }
 
-type settledWork struct {
-	// ageUs is the log's age as it was settled.
-	ageUs, work uint64
-}
+// settledPush has the log's age as a push was settled, and flow.work just before.
+type settledPush struct{ ageUs, workBefore uint64 }
 
 func workOf(push *Pending) uint64 {
 	return min(mostWork, push.Push.Bytes+sliceWork*uint64(len(push.Shards)))
 }
 
 func (f *flow) noteSettled(push *Pending, ageUs uint64) {
-	f.settled = append(f.settled, settledWork{ageUs, workOf(push)})
+	f.settled = append(f.settled, settledPush{ageUs, f.work})
 	f.work += workOf(push)
 }
 
 // rate returns how many pushes a second may begin, when the log has some age.
 func (f *flow) rate(pending map[uint64]*Pending, shards int, ageUs uint64) float64 {
 	since := func(thenUs uint64) time.Duration { return time.Duration(ageUs-thenUs) * time.Microsecond }
-	for len(f.settled) > 0 && since(f.settled[0].ageUs) > flowWindow {
-		f.work -= f.settled[0].work
-		f.settled = f.settled[1:]
+	settledWithin := func(span time.Duration) []settledPush {
+		first := sort.Search(len(f.settled), func(i int) bool { return since(f.settled[i].ageUs) <= span })
+		return f.settled[first:]
 	}
+	f.settled = settledWithin(flowWindow)
 	var backlog uint64
-	pushes := len(f.settled)
+	pushes, busyFor := len(f.settled), shortestSpan
 	for _, push := range pending {
-		if since(push.AcceptedAgeUs) < stuckAfter {
+		if waited := since(push.AcceptedAgeUs); waited < stuckAfter {
 			backlog += workOf(push)
 			pushes++
+			busyFor = max(busyFor, waited)
 		}
 	}
-	bound := f.work + uint64(max(spareWork, shards*spareWorkPerShard))
-	usualWork := max(sliceWork, (f.work+backlog)/uint64(max(1, pushes)))
-	return float64(bound-min(bound, backlog)) / float64(usualWork)
+	inWindow := f.workSince(f.settled)
+	atPresentSpeed := f.workSince(settledWithin(busyFor)) * flowWindow.Seconds() / busyFor.Seconds()
+	bound := max(inWindow, atPresentSpeed) + float64(max(spareWork, shards*spareWorkPerShard))
+	usualWork := max(sliceWork, (inWindow+float64(backlog))/float64(max(1, pushes)))
+	return max(0, bound-float64(backlog)) / usualWork
+}
+
+// workSince returns the work of the last pushes that were settled.
+func (f *flow) workSince(last []settledPush) float64 {
+	if len(last) == 0 {
+		return 0
+	}
+	return float64(f.work - last[0].workBefore)
 }

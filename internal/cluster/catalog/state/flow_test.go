@@ -52,6 +52,48 @@ func TestPushesThatAreStuckOnOneShardDoNotHoldTheOthersBack(t *testing.T) {
 	require.InEpsilon(t, 450, rate, 0.01)
 }
 
+// longestInLine offers 500 pushes a second, from a standstill, to shards that publish each when lag says. It returns the longest wait to begin.
+func longestInLine(lag func(accepted time.Duration) time.Duration) (longest time.Duration) {
+	const step, apart = 20 * time.Millisecond, 2 * time.Millisecond
+	var f flow
+	pending := map[uint64]*Pending{}
+	var accepted, published uint64
+	var mayBegin float64
+	for now := time.Duration(0); now < 30*time.Second; now += step {
+		ageUs := uint64(now.Microseconds())
+		rate := f.rate(pending, 48, ageUs)
+		for mayBegin = min(mayBegin+rate*step.Seconds(), rate); mayBegin >= 1 && time.Duration(accepted)*apart <= now; mayBegin-- {
+			longest = max(longest, now-time.Duration(accepted)*apart)
+			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 7)}
+			accepted++
+		}
+		for ; published < accepted; published++ {
+			at := time.Duration(pending[published].AcceptedAgeUs) * time.Microsecond
+			if at+lag(at) > now {
+				break
+			}
+			f.noteSettled(pending[published], ageUs)
+			delete(pending, published)
+		}
+	}
+	return longest
+}
+
+func TestPushesThatShardsKeepUpWithAreNotHeldBack(t *testing.T) {
+	const soon = 100 * time.Millisecond
+	for name, lag := range map[string]func(time.Duration) time.Duration{
+		"they fall three seconds behind, and stay there": func(at time.Duration) time.Duration { return min(soon+at/3, 3*time.Second) },
+		"they stall for two seconds": func(at time.Duration) time.Duration {
+			if at < 10*time.Second {
+				return soon
+			}
+			return max(soon, 12*time.Second-at)
+		},
+	} {
+		require.Less(t, longestInLine(lag), 250*time.Millisecond, name)
+	}
+}
+
 func TestGatewaysAreToldARateThatFallsWithTheBacklog(t *testing.T) {
 	h := newHistory(t)
 	rate := func() (rate float32) {

@@ -1,0 +1,84 @@
+package admit
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// playPushes offers a gateway with one core 1,000 searches and 2,000 pushes a second, for ten seconds. delay is given the pushes
+// that began in the last tenth of a second. It returns the pushes a second of the last five, and when searches were first held back, or 0.
+func playPushes(delay func(at time.Duration, lately int) time.Duration) (perSecond int, heldBack time.Duration) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	began := time.Now()
+	in := &intake{since: began}
+	var begun []time.Duration
+	late, waiting := 0, false
+	var turnAt time.Time
+	for at := time.Duration(0); at < 10*time.Second; at += time.Millisecond / 2 {
+		now := began.Add(at)
+		if !waiting {
+			waiting, turnAt = true, now
+			if turns := in.pushes.begin(now); turns != nil {
+				turnAt = now.Add(turns.ReserveN(now, 1).DelayFrom(now))
+			}
+		}
+		if !turnAt.After(now) {
+			waiting, begun = false, append(begun, at)
+			if at >= 5*time.Second {
+				late++
+			}
+		}
+		for len(begun) > 0 && at-begun[0] > intakeStep {
+			begun = begun[1:]
+		}
+		if at%time.Millisecond == 0 {
+			in.observe(delay(at, len(begun)), now)
+			in.take(now)
+		}
+		if in.turns != nil && heldBack == 0 {
+			heldBack = at
+		}
+	}
+	return late / 5, heldBack
+}
+
+func TestNoSearchIsHeldBackForPushesThatFillTheCores(t *testing.T) {
+	for _, room := range []int{50, 300, 1500} {
+		perSecond, heldBack := playPushes(func(_ time.Duration, lately int) time.Duration {
+			if 10*lately > room {
+				return 5 * toleratedDelay
+			}
+			return time.Millisecond
+		})
+		require.Zero(t, heldBack, room)
+		require.Greater(t, perSecond, room/2)
+	}
+}
+
+func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
+	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
+	require.InDelta(t, leastPushesPerCore, perSecond, 1)
+	require.Greater(t, heldBack, pushesEnd)
+	require.Less(t, heldBack, 1200*time.Millisecond)
+}
+
+func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
+	perSecond, _ := playPushes(func(at time.Duration, _ int) time.Duration {
+		if at%time.Second < intakeStep/3 {
+			return time.Second
+		}
+		return pushDelay
+	})
+	require.Equal(t, 2000, perSecond)
+}
+
+func TestPushesHaveNoCeilingOnceSearchesHaveGone(t *testing.T) {
+	var pushes pushCeiling
+	now := time.Now()
+	pushes.endStep(time.Second, intakeStep, now)
+	require.NotNil(t, pushes.begin(now.Add(searchesGone)))
+	require.Nil(t, pushes.begin(now.Add(2*searchesGone)))
+}
