@@ -842,6 +842,17 @@ components:
         origin: {$ref: "#/components/schemas/Origin"}
         take_over: {type: boolean, description: Replace a repository that has another source.}
         guess: {type: boolean, description: Refuse the push if the repository is public or has readers as it lands.}
+        settings: {$ref: "#/components/schemas/FirstSettings"}
+    FirstSettings:
+      type: object
+      description: The settings of the repository, which the push must then create. Only the admin may send them.
+      properties:
+        public: {type: boolean}
+        readers: {$ref: "#/components/schemas/Readers"}
+        stars: {type: integer, minimum: 0}
+        fork: {type: boolean}
+        archived: {type: boolean}
+        web_url: {$ref: "#/components/schemas/WebURL"}
     PushLine:
       type: object
       description: A path, its attributes if it has any, and exactly one of the other fields.

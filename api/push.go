@@ -26,6 +26,19 @@ type PushHeader struct {
 	// Guess says that the sender isn't sure that these files belong in this repository. The
 	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
 	Guess bool `json:"guess,omitzero"`
+	// Settings are those of the repository, which the push must then create. If there is one already, the
+	// push is refused with CodeChanged, unless it repeats the last. Only the admin may send them.
+	Settings *FirstSettings `json:"settings,omitzero"`
+}
+
+// FirstSettings are the RepoSettings that a push can carry. The header has the source itself.
+type FirstSettings struct {
+	Public   bool     `json:"public,omitzero"`
+	Readers  []string `json:"readers,omitempty"`
+	Stars    int      `json:"stars,omitzero"`
+	Fork     bool     `json:"fork,omitzero"`
+	Archived bool     `json:"archived,omitzero"`
+	WebURL   *WebURL  `json:"web_url,omitzero"`
 }
 
 // PushLine is one file of a push. It has Path or PathBase64, may have Attributes, and has exactly one of the other fields.

@@ -2641,6 +2641,8 @@ type Accept struct {
 	Origin   *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
 	TakeOver bool    `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	Guess    bool    `protobuf:"varint,161,opt,name=guess,proto3" json:"guess,omitempty"`
+	// The settings of the repository, which the push must then create. It has no name or source of its own.
+	Settings *SetRepo `protobuf:"bytes,220,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Its operations add every file, and shards first drop all that they have of the repository.
 	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// If set: the shards of all the repository's files, before and after this push, as a Roaring bitmap.
@@ -2765,6 +2767,13 @@ func (x *Accept) GetGuess() bool {
 		return x.Guess
 	}
 	return false
+}
+
+func (x *Accept) GetSettings() *SetRepo {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 func (x *Accept) GetReplaces() bool {
@@ -6170,7 +6179,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05label\x18? \x01(\tR\x05label\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xdc\x03\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x88\x04\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -6186,7 +6195,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x1b\n" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x15\n" +
-	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12\x1a\n" +
+	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12*\n" +
+	"\bsettings\x18\xdc\x01 \x01(\v2\r.spur.SetRepoR\bsettings\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
 	"\x06repeat\x18d \x01(\bR\x06repeat\x12&\n" +
@@ -6602,33 +6612,34 @@ var file_log_proto_depIdxs = []int32{
 	27, // 40: spur.Accept.commit:type_name -> spur.Commit
 	29, // 41: spur.Accept.bundles:type_name -> spur.BundleRef
 	15, // 42: spur.Accept.origin:type_name -> spur.Origin
-	28, // 43: spur.Commit.tree:type_name -> spur.Run
-	28, // 44: spur.MoveTree.tree:type_name -> spur.Run
-	32, // 45: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	31, // 46: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	32, // 47: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	31, // 48: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	63, // 49: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	47, // 50: spur.Placement.stand_ins:type_name -> spur.StandIn
-	27, // 51: spur.Repo.acknowledged:type_name -> spur.Commit
-	27, // 52: spur.Repo.indexed:type_name -> spur.Commit
-	15, // 53: spur.Repo.origin:type_name -> spur.Origin
-	29, // 54: spur.Push.bundles:type_name -> spur.BundleRef
-	52, // 55: spur.PushRow.push:type_name -> spur.Push
-	27, // 56: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 57: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 58: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 59: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	57, // 60: spur.Update.lists:type_name -> spur.ListOwner
-	56, // 61: spur.Update.access:type_name -> spur.AccessChange
-	52, // 62: spur.Update.accepted:type_name -> spur.Push
-	59, // 63: spur.Slice.ops:type_name -> spur.Op
-	60, // 64: spur.Slice.blobs:type_name -> spur.Blob
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	14, // 43: spur.Accept.settings:type_name -> spur.SetRepo
+	28, // 44: spur.Commit.tree:type_name -> spur.Run
+	28, // 45: spur.MoveTree.tree:type_name -> spur.Run
+	32, // 46: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	31, // 47: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	32, // 48: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	31, // 49: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	63, // 50: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	47, // 51: spur.Placement.stand_ins:type_name -> spur.StandIn
+	27, // 52: spur.Repo.acknowledged:type_name -> spur.Commit
+	27, // 53: spur.Repo.indexed:type_name -> spur.Commit
+	15, // 54: spur.Repo.origin:type_name -> spur.Origin
+	29, // 55: spur.Push.bundles:type_name -> spur.BundleRef
+	52, // 56: spur.PushRow.push:type_name -> spur.Push
+	27, // 57: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 58: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 59: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 60: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	57, // 61: spur.Update.lists:type_name -> spur.ListOwner
+	56, // 62: spur.Update.access:type_name -> spur.AccessChange
+	52, // 63: spur.Update.accepted:type_name -> spur.Push
+	59, // 64: spur.Slice.ops:type_name -> spur.Op
+	60, // 65: spur.Slice.blobs:type_name -> spur.Blob
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

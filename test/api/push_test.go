@@ -23,6 +23,7 @@ func TestPush(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"changes and whole trees":    changesAndWholeTrees,
 		"base":                       base,
+		"settings for a new one":     firstSettings,
 		"repeats":                    repeats,
 		"bad bodies change nothing":  badBodies,
 		"compressed bodies":          compressedBodies,
@@ -51,6 +52,33 @@ func changesAndWholeTrees(w *world) {
 	w.finds(`repo:@/r`, "r/keep", "r/new")
 	w.send(contract.Push{Repo: w.name("r"), Commit: "emptied", Full: true, Wait: true})
 	w.finds(`repo:@/r`)
+}
+
+func firstSettings(w *world) {
+	reader, stranger := w.as(w.signIn(w.owner+"-reader")), w.as(w.signIn(w.owner+"-stranger"))
+	first := func(repo string, settings contract.Settings) contract.Push {
+		return contract.Push{Repo: w.name(repo), Commit: "c", Full: true, Wait: true, Settings: &settings, Files: files{"f": w.expand("@word\n")}.list()}
+	}
+	private := first("private", contract.Settings{Readers: []string{w.expand("user:@-reader")}, Archived: true})
+	require.NoError(w, w.tryPush(private))
+	require.NoError(w, w.tryPush(first("public", contract.Settings{Public: true, Fork: true})))
+	reader.finds(`@word is:archived`, "private/f:1")
+	stranger.finds(`@word is:fork`, "public/f:1")
+
+	private.Settings.Public = true
+	require.NoError(w, w.tryPush(private), "a repeat, which changes nothing")
+	private.Commit = "d"
+	w.refused(w.tryPush(private), "changed")
+	w.refused(w.tryPush(first("bad", contract.Settings{Readers: []string{"nobody"}})), "invalid_request")
+	w.refused(errorOf(w.pusher().Push(w.Context(), first("hook", contract.Settings{Public: true}))), "forbidden")
+	guess := `{"repo": "@/guess", "commit": "c", "full": true, "files": 0, "guess": true, "settings": {"public": true}}`
+	w.refused(w.raw("POST", "/api/v1/push", w.expand(guess)), "has_readers")
+
+	overtaken := first("overtaken", contract.Settings{})
+	finish := w.startPush(overtaken)
+	w.put("overtaken", contract.Settings{Public: true})
+	w.refused(finish(nil), "changed")
+	stranger.finds(`@word`, "public/f:1")
 }
 
 func base(w *world) {

@@ -225,7 +225,7 @@ func (w *world) only(query string) contract.Result {
 
 var statusOfCode = map[string]int{
 	"invalid_query": 400, "invalid_request": 400, "unauthenticated": 401, "forbidden": 403, "not_found": 404,
-	"base_mismatch": 409, "snapshot_expired": 410, "too_large": 413, "too_broad": 422, "missing_blobs": 422,
+	"base_mismatch": 409, "changed": 412, "has_readers": 409, "snapshot_expired": 410, "too_large": 413, "too_broad": 422, "missing_blobs": 422,
 }
 
 // refused requires a refusal with this code, its status, a message and a hint.

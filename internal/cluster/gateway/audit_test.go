@@ -111,6 +111,8 @@ func TestTheAuditLogSaysHowAccessChanged(t *testing.T) {
 	for _, step := range []struct{ line, body, want string }{
 		{"PATCH repos/o/r", `{"readers": ["user:*"]}`, `{"name": "o/r", "before": {"public": false, "readers": ["user:u1"]}, "after": {"public": false, "readers": ["user:*"]}}`},
 		{"PUT repos/o/new", `{"public": true}`, `{"name": "o/new", "after": {"public": true}}`},
+		{"POST push", `{"repo": "o/pushed", "commit": "c", "full": true, "files": 0, "settings": {"readers": ["user:*"]}}`,
+			`{"name": "o/pushed", "after": {"public": false, "readers": ["user:*"]}}`},
 		{"PATCH repos/o/new", `{"name": "o/newer"}`, `{"name": "o/new", "new_name": "o/newer", "before": {"public": true}, "after": {"public": true}}`},
 		{"PUT teams/eng", `{"members": ["cy", "bob"]}`, `{"name": "eng", "added": ["cy"], "removed": ["ann"]}`},
 		{"PATCH teams/eng", `{"remove": ["bob"]}`, `{"name": "eng", "removed": ["bob"]}`},

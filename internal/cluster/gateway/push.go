@@ -1,9 +1,15 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/cluster/audit"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/ingest"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // pushOwners returns those that a caller of a route for pushers is held to. The admin is held to none.
@@ -15,12 +21,34 @@ func (s *Server) push(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	sender := ingest.Sender{Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash, Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }}
+	sender := ingest.Sender{
+		Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash,
+		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings,
+	}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
 	}
+	c.changed = true
 	return c.answer(answer)
+}
+
+// firstSettings takes the settings of a push's header. The audit log then has the push as the PUT that it stands for.
+func (c *call) firstSettings(header *api.PushHeader) (*wire.SetRepo, error) {
+	given := header.Settings
+	c.r.SetPathValue("name", header.Repo)
+	c.trail.action = actions["PUT /api/v1/repos/{name...}"]
+	if c.who.Role != auth.Admin {
+		return nil, state.ErrPushOnly()
+	}
+	set, err := encodeSettings(api.RepoPatch{
+		Public: &given.Public, Readers: &given.Readers, Stars: &given.Stars, Fork: &given.Fork, Archived: &given.Archived, WebURL: given.WebURL,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.trail.After = &audit.Access{Public: given.Public, Readers: replaceReader(slices.Clone(set.Readers.Principals), state.SignedIn, api.SignedIn)}
+	return set, nil
 }
 
 func (s *Server) missingBlobs(c *call) (err error) {

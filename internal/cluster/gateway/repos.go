@@ -164,43 +164,54 @@ func (s *Server) patchRepo(c *call) error {
 	return s.setRepo(c, false, patch)
 }
 
-func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) {
-	set := &wire.SetRepo{
-		Name: c.r.PathValue("name"), Create: create, NewName: patch.Name,
-		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
-		UnlinkOldSource: c.who.Role == auth.Pusher, // Such a token can't mend the links itself.
-	}
-	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners().Check(set.Name), limits.CheckOrigin(set.GetSource(), patch.Origin)); err != nil {
+func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) error {
+	name := c.r.PathValue("name")
+	if err := cmp.Or(limits.CheckRepoName(name), c.pushOwners().Check(name)); err != nil {
 		return err
+	}
+	set, err := encodeSettings(patch)
+	if err != nil {
+		return err
+	}
+	set.Name, set.Create = name, create
+	set.UnlinkOldSource = c.who.Role == auth.Pusher // Such a token can't mend the links itself.
+	return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, s.noteAccess(c, set))
+}
+
+// encodeSettings checks settings, and returns them as a command that has yet to name its repository.
+func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
+	set := &wire.SetRepo{NewName: patch.Name, Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source}
+	if err := limits.CheckOrigin(set.GetSource(), patch.Origin); err != nil {
+		return nil, err
 	}
 	if patch.Origin != nil {
 		set.Source, set.Origin = &patch.Origin.Place, state.EncodeOrigin(*patch.Origin)
 	}
 	if patch.Name != nil {
 		if err := limits.CheckRepoName(*patch.Name); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if patch.WebURL != nil {
 		if err := patch.WebURL.Check(); err != nil {
-			return err
+			return nil, err
 		}
 		set.WebUrl = new(string(*patch.WebURL))
 	}
 	if patch.Stars != nil {
 		if *patch.Stars < 0 || *patch.Stars > math.MaxInt32 {
-			return api.Errorf(api.CodeInvalidRequest, "Give the number of stars.", "stars must be between 0 and %d", math.MaxInt32)
+			return nil, api.Errorf(api.CodeInvalidRequest, "Give the number of stars.", "stars must be between 0 and %d", math.MaxInt32)
 		}
 		set.Stars = new(uint32(*patch.Stars))
 	}
 	if patch.Readers != nil {
 		set.Readers = new(wire.Readers)
 		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
-			return err
+			return nil, err
 		}
 		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, state.SignedIn)
 	}
-	return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, s.noteAccess(c, set))
+	return set, nil
 }
 
 func (s *Server) deleteRepo(c *call) error {

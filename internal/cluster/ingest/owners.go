@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // Sender is whose push it is. Their right is checked when the push begins, and again when it lands.
@@ -14,6 +15,8 @@ type Sender struct {
 	TokenHash []byte
 	// Confirm, if set, fails once a right has ended that the catalog doesn't know of.
 	Confirm func() error
+	// Settings checks those of a header, and returns them as the catalog takes them. It must be set if a header may have any.
+	Settings func(*api.PushHeader) (*wire.SetRepo, error)
 	// refills marks the gateway's own push of a damaged repository.
 	refills bool
 }

@@ -39,6 +39,8 @@ type push struct {
 	in     *Ingester
 	sender Sender
 	header *api.PushHeader
+	// settings are nil unless the push is to create its repository with them.
+	settings *wire.SetRepo
 	// before is the only read of the repository that the push is ever resolved against.
 	before *wire.GetRepoResponse
 	last   *wire.Commit
@@ -81,7 +83,15 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
 	}
-	if refusal := state.CheckSource(before.Repo, p.newAccept()); refusal != nil {
+	if header.Settings != nil && !p.repeat {
+		settings, err := sender.Settings(header)
+		if err != nil {
+			return nil, err
+		}
+		p.settings = settings
+	}
+	accept := p.newAccept()
+	if refusal := cmp.Or(state.CheckCreates(before.Repo, accept), state.CheckSource(before.Repo, accept)); refusal != nil {
 		return nil, refusal
 	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
@@ -98,7 +108,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
-		Source: p.header.Source, TakeOver: p.header.TakeOver, Guess: p.header.Guess,
+		Source: p.header.Source, TakeOver: p.header.TakeOver, Guess: p.header.Guess, Settings: p.settings,
 	}
 	if origin := p.header.Origin; origin != nil {
 		accept.Source, accept.Origin = origin.Place, state.EncodeOrigin(*origin)

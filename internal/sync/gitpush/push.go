@@ -223,6 +223,8 @@ type pusher struct {
 	branchNote string
 	// guess is what isGuess says of the attempt.
 	guess bool
+	// settings are those that the attempt creates the repository with, or nil.
+	settings *api.FirstSettings
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
@@ -360,14 +362,16 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	repo := &api.Repo{Source: origin.Place, Origin: origin}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()
-	if commit == "" || public {
+	if commit == "" {
 		settings := api.RepoSettings{Public: public, Origin: &origin}
 		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
 			return Result{}, markUnanswered(err)
 		}
-	}
-	if commit == "" {
 		return Result{Repo: p.source.Name, Origin: origin, Searchable: true}, nil
+	}
+	if public {
+		p.settings = &api.FirstSettings{Public: true}
+		defer func() { p.settings = nil }()
 	}
 	p.guess = p.isGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
@@ -422,7 +426,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 	return api.PushHeader{
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
-		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.guess,
+		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.guess, Settings: p.settings,
 	}
 }
 

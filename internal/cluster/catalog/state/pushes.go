@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/wire"
@@ -188,7 +190,9 @@ func (v *View) repoToPush(c *wire.Accept) *wire.Repo {
 // acknowledge makes a push the last commit of a repository, which it creates if that is nil. It returns the push's row, or why it is refused.
 func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.Error) {
 	last := repo.GetAcknowledged()
-	if err := cmp.Or(CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
+	settings := &wire.SetRepo{Name: c.Name}
+	proto.Merge(settings, c.Settings)
+	if err := cmp.Or(CheckCreates(repo, c), CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, settings)); err != nil {
 		return nil, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -198,6 +202,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	}
 	if repo == nil {
 		repo = t.create(c.Name)
+		assignSettings(repo, settings) // Nothing of it is searchable yet, so no search has to see this soon.
 		t.setWord(repo, t.wordOf(repo))
 	}
 	repo.Pushed = t.meta.Epoch
@@ -217,6 +222,14 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
 	return row, nil
+}
+
+// CheckCreates refuses a push that has settings, unless its repository is nil. Going on would show its files to other readers than it names.
+func CheckCreates(repo *wire.Repo, c *wire.Accept) *api.Error {
+	if repo == nil || c.Settings == nil {
+		return nil
+	}
+	return api.Errorf(api.CodeChanged, "Put its settings, and then push without them.", "%s exists, and a push's settings are only for a new repository", c.Name)
 }
 
 // queuePush makes an acknowledged push pending, and holds its objects. last is the commit before it.

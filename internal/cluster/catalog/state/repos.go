@@ -138,6 +138,18 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 		repo.Name = *c.NewName
 		t.setVersion(nameKey(repo.Name), idBytes(repo.Id))
 	}
+	if c.UnlinkOldSource {
+		unlinkOldSource(repo, c)
+	}
+	if c.Source != nil {
+		takeSource(repo, c)
+	}
+	assignSettings(repo, c)
+	t.meta.LastChange = t.meta.Epoch
+}
+
+// assignSettings leaves the name and the source alone.
+func assignSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.Readers != nil {
 		repo.Readers = slices.Compact(slices.Sorted(slices.Values(c.Readers.Principals)))
 	}
@@ -145,14 +157,7 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	assign(&repo.Stars, c.Stars)
 	assign(&repo.Fork, c.Fork)
 	assign(&repo.Archived, c.Archived)
-	if c.UnlinkOldSource {
-		unlinkOldSource(repo, c)
-	}
-	if c.Source != nil {
-		takeSource(repo, c)
-	}
 	assign(&repo.WebUrl, c.WebUrl)
-	t.meta.LastChange = t.meta.Epoch
 }
 
 func assign[T any](field, value *T) {

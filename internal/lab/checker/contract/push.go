@@ -16,8 +16,10 @@ type Push struct {
 	Commit string  `json:"commit"`
 	Base   *string `json:"base,omitempty"`
 	Full   bool    `json:"full"`
-	Files  []File  `json:"-"`
-	Wait   bool    `json:"-"`
+	// Settings are for a push that creates its repository.
+	Settings *Settings `json:"settings,omitempty"`
+	Files    []File    `json:"-"`
+	Wait     bool      `json:"-"`
 }
 
 // File is a line of a push. Path and Content may hold any bytes. Content is sent unless one of
