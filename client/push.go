@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,6 +21,16 @@ import (
 
 // pushBuffer is large enough that a push of small files costs few system calls.
 const pushBuffer = 256 << 10
+
+// These take megabytes, which cost more to make than a usual push does to send.
+var (
+	pushBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, pushBuffer) }}
+	compressors = sync.Pool{New: func() any {
+		// The gateway must hold a window for each push in progress, and a larger one gains little on source files. These options can't fail.
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
+		return compressor
+	}}
+)
 
 // Push is a commit to send.
 type Push struct {
@@ -91,36 +102,59 @@ func (c *Client) onLoopback() bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func (p Push) write(w io.Writer) error {
-	buffered := bufio.NewWriterSize(w, pushBuffer)
-	encoder := jsontext.NewEncoder(buffered)
-	if err := json.MarshalEncode(encoder, &p.Header); err != nil {
-		return err
-	}
-	if p.Lines != nil {
-		for line, err := range p.Lines {
-			if err != nil {
-				return sourceError{err}
-			}
-			if err := json.MarshalEncode(encoder, &line); err != nil {
-				return err
-			}
-		}
-	}
-	return buffered.Flush()
+func (p Push) write(w io.Writer) error { return buffered(w, p.writeHeader, p.writeLines) }
+
+// writeCompressed gives the header a frame of its own, so that a gateway can read that without decoding any file.
+func (p Push) writeCompressed(w io.Writer) error {
+	return buffered(w, compressed(p.writeHeader), compressed(p.writeLines))
 }
 
-func (p Push) writeCompressed(w io.Writer) error {
-	// The gateway must hold a window for each push in progress, and a larger one gains little on source files.
-	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
-	if err != nil {
-		return err
+func (p Push) writeHeader(w io.Writer) error {
+	return json.MarshalEncode(jsontext.NewEncoder(w), &p.Header)
+}
+
+func (p Push) writeLines(w io.Writer) error {
+	if p.Lines == nil {
+		return nil
 	}
-	if err := p.write(compressor); err != nil {
-		compressor.Reset(io.Discard) // Waits for its goroutines without ending the frame.
-		return err
+	encoder := jsontext.NewEncoder(w)
+	for line, err := range p.Lines {
+		if err != nil {
+			return sourceError{err}
+		}
+		if err := json.MarshalEncode(encoder, &line); err != nil {
+			return err
+		}
 	}
-	return compressor.Close()
+	return nil
+}
+
+// buffered writes some parts of a body, one after another.
+func buffered(w io.Writer, parts ...func(io.Writer) error) error {
+	buffer := pushBuffers.Get().(*bufio.Writer)
+	defer pushBuffers.Put(buffer)
+	buffer.Reset(w)
+	defer buffer.Reset(nil)
+	for _, write := range parts {
+		if err := write(buffer); err != nil {
+			return err
+		}
+	}
+	return buffer.Flush()
+}
+
+// compressed makes a part one zstd frame.
+func compressed(write func(io.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		compressor := compressors.Get().(*zstd.Encoder)
+		defer compressors.Put(compressor)
+		compressor.Reset(w)
+		defer compressor.Reset(io.Discard) // After a failure, this waits for its goroutines without ending the frame.
+		if err := write(compressor); err != nil {
+			return err
+		}
+		return compressor.Close()
+	}
 }
 
 // MissingBlobs returns those of the git blob ids whose content a push must carry.
