@@ -65,7 +65,7 @@ func corpusLoadCommand() *cobra.Command {
 	var bulk load.Bulk
 	t.addFlags(cmd)
 	cmd.Flags().Var(&bulk.Part, "part", "this machine's part, counting from 0")
-	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "repositories in flight at once")
+	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "how many origins are in flight at once, and how many forks")
 	wait := cmd.Flags().Bool("wait", true, "then wait until the cluster has no push left to index")
 	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, _ []string) error {
 		return t.load(cmd, c, &bulk, *wait)
@@ -85,8 +85,9 @@ func (t *target) load(cmd *cobra.Command, c *corpus.Corpus, bulk *load.Bulk, wai
 	}
 	status, err := cluster.Settle(cmd.Context(), false)
 	if err == nil {
-		cmd.Printf("searchable after %.0f s: %d repositories, %d blobs, %.0f MB of content in %.0f MB\n",
-			time.Since(start).Seconds(), status.Repos, status.Blobs, float64(status.ContentBytes)/1e6, float64(status.IndexBytes)/1e6)
+		seconds, megabytes := time.Since(start).Seconds(), float64(status.ContentBytes)/1e6
+		cmd.Printf("searchable after %.0f s: %d repositories, %d blobs, %.0f MB of content in %.0f MB; %.0f unique MB/s\n",
+			seconds, status.Repos, status.Blobs, megabytes, float64(status.IndexBytes)/1e6, megabytes/seconds)
 	}
 	return err
 }

@@ -17,15 +17,22 @@ import (
 	"github.com/spur-search/spur/internal/lab/corpus"
 )
 
-const progressEvery = 5 * time.Second
+const (
+	progressEvery = 5 * time.Second
+	// Forks look for their origin at pauses that double within these bounds, for as long as a push may take to be searchable.
+	firstOriginPause, longestOriginPause = 100 * time.Millisecond, time.Second
+	originPatience                       = time.Minute
+)
 
 // Bulk loads a part of a corpus. Run again, it skips the repositories that are there.
 type Bulk struct {
 	Part Part
-	// Concurrency is how many repositories are in flight. Each takes two writes in
-	// turn, so a large cluster needs hundreds.
+	// Concurrency is how many origins are in flight, and how many forks. Each waits for the store and the log, so a large cluster needs thousands in all.
 	Concurrency int
 	Progress    io.Writer
+
+	// resumes says that the first repository was there. Each is then looked for before it is pushed.
+	resumes bool
 
 	repos, skipped, files, bytes atomic.Int64
 }
@@ -57,48 +64,116 @@ func Range(n int) iter.Seq[int] {
 	}
 }
 
+// family is a repository and its forks.
+type family struct {
+	origin int
+	forks  []int
+	// pushed is closed once the origin is acknowledged.
+	pushed chan struct{}
+}
+
+// families returns those of the part, and how many repositories they have. Each goes to the part that has fewest files so far.
+func (b *Bulk) families(c *corpus.Corpus) (own []*family, repos int) {
+	var all []*family
+	byOrigin := map[int]*family{}
+	for index := range c.Repos {
+		if origin := c.Origin(index); origin != index {
+			byOrigin[origin].forks = append(byOrigin[origin].forks, index)
+			continue
+		}
+		byOrigin[index] = &family{origin: index, pushed: make(chan struct{})}
+		all = append(all, byOrigin[index])
+	}
+	files := make([]int, b.Part.count())
+	for _, f := range all {
+		least := slices.Index(files, slices.Min(files))
+		files[least] += c.Repo(f.origin).Len() * (1 + len(f.forks))
+		if least == b.Part.index {
+			own, repos = append(own, f), repos+1+len(f.forks)
+		}
+	}
+	return own, repos
+}
+
 // Run returns once the whole part is acknowledged.
 func (b *Bulk) Run(ctx context.Context, h *Host) error {
 	if err := h.claim(ctx); err != nil {
 		return err
 	}
-	// A part has whole families, so that each fork comes after its origin.
-	var origins, forks []int
-	families := map[int]bool{}
-	for index := range h.Corpus.Repos {
-		switch origin := h.Corpus.Origin(index); {
-		case origin == index:
-			families[index] = b.Part.owns(len(families))
-			if families[index] {
-				origins = append(origins, index)
-			}
-		case families[origin]:
-			forks = append(forks, index)
+	families, repos := b.families(h.Corpus)
+	hasMonorepo := h.Corpus.MonorepoFiles > 0 && b.Part.index == 0
+	if hasMonorepo {
+		repos++
+	}
+	defer b.report(ctx, h, repos)()
+	if len(families) > 0 {
+		first, err := h.Repo(ctx, h.Corpus.Repo(families[0].origin).Name)
+		if err != nil {
+			return err
 		}
+		b.resumes = first.AcknowledgedCommit != ""
 	}
-	var monorepo []*corpus.Repo
-	if h.Corpus.MonorepoFiles > 0 && b.Part.index == 0 {
-		monorepo = append(monorepo, h.Corpus.Monorepo())
-	}
-	defer b.report(ctx, h, len(origins)+len(forks)+len(monorepo))()
-
 	if err := b.teams(ctx, h); err != nil {
 		return err
 	}
-	// The last origins wait until they are searchable, so that the forks can name their blobs.
-	err := Each(ctx, b.Concurrency, Range(len(origins)), func(ctx context.Context, i int) error {
-		return b.repo(ctx, h, h.Corpus.Repo(origins[i]), i >= len(origins)-b.Concurrency)
-	})
-	if err != nil {
+	// Origins cost bytes and forks cost lookups, so they go side by side.
+	both, loading := errgroup.WithContext(ctx)
+	both.Go(func() error { return b.origins(loading, h, families) })
+	both.Go(func() error { return b.forks(loading, h, families) })
+	if err := both.Wait(); err != nil || !hasMonorepo {
 		return err
 	}
-	err = Each(ctx, b.Concurrency, slices.Values(forks), func(ctx context.Context, index int) error {
-		return b.repo(ctx, h, h.Corpus.Repo(index), false)
+	return b.repo(ctx, h, h.Corpus.Monorepo())
+}
+
+func (b *Bulk) origins(ctx context.Context, h *Host, families []*family) error {
+	return Each(ctx, b.Concurrency, slices.Values(families), func(ctx context.Context, f *family) error {
+		defer close(f.pushed)
+		return b.repo(ctx, h, h.Corpus.Repo(f.origin))
 	})
-	if err == nil && len(monorepo) > 0 {
-		return b.repo(ctx, h, monorepo[0], false)
+}
+
+// forks pushes each once its origin is searchable, so that it can name that one's blobs.
+func (b *Bulk) forks(ctx context.Context, h *Host, families []*family) error {
+	type fork struct {
+		index       int
+		awaitOrigin func() error
 	}
-	return err
+	all := func(yield func(fork) bool) {
+		for _, f := range families {
+			awaitOrigin := sync.OnceValue(func() error { return f.awaitOrigin(ctx, h) })
+			for _, index := range f.forks {
+				if !yield(fork{index, awaitOrigin}) {
+					return
+				}
+			}
+		}
+	}
+	return Each(ctx, b.Concurrency, all, func(ctx context.Context, f fork) error {
+		if err := f.awaitOrigin(); err != nil {
+			return err
+		}
+		return b.repo(ctx, h, h.Corpus.Repo(f.index))
+	})
+}
+
+// awaitOrigin gives up after originPatience, since a load needs no shard to be up.
+func (f *family) awaitOrigin(ctx context.Context, h *Host) error {
+	select {
+	case <-f.pushed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	name, giveUp := h.Corpus.Repo(f.origin).Name, time.Now().Add(originPatience)
+	for pause := firstOriginPause; ; pause = min(2*pause, longestOriginPause) {
+		origin, err := h.Repo(ctx, name)
+		if err != nil || origin.IndexedCommit != "" || time.Now().After(giveUp) {
+			return err
+		}
+		if !wait.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
 }
 
 func (b *Bulk) teams(ctx context.Context, h *Host) error {
@@ -113,16 +188,18 @@ func (b *Bulk) teams(ctx context.Context, h *Host) error {
 	})
 }
 
-func (b *Bulk) repo(ctx context.Context, h *Host, repo *corpus.Repo, wait bool) error {
-	state, err := h.Repo(ctx, repo.Name)
-	if err == nil && state.AcknowledgedCommit != "" { // Its settings went first.
-		b.skipped.Add(1)
-		return nil
+func (b *Bulk) repo(ctx context.Context, h *Host, repo *corpus.Repo) error {
+	if b.resumes {
+		state, err := h.Repo(ctx, repo.Name)
+		if err != nil {
+			return fmt.Errorf("loading %s: %w", repo.Name, err)
+		}
+		if state.AcknowledgedCommit != "" {
+			b.skipped.Add(1)
+			return nil
+		}
 	}
-	if err == nil {
-		_, err = h.Import(ctx, repo, wait)
-	}
-	if err != nil {
+	if err := h.Import(ctx, repo); err != nil {
 		return fmt.Errorf("loading %s: %w", repo.Name, err)
 	}
 	b.repos.Add(1)

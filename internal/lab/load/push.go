@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/sha1"
-	"encoding/hex"
 	"fmt"
 	"iter"
 	"maps"
@@ -29,14 +27,7 @@ type Host struct {
 
 	// uploaded counts the content bytes sent, retries included.
 	uploaded atomic.Int64
-}
-
-// BlobID returns git's id for content. It is computed here, and not by the code under test.
-func BlobID(content []byte) string {
-	sum := sha1.New()
-	fmt.Fprintf(sum, "blob %d\x00", len(content))
-	sum.Write(content)
-	return hex.EncodeToString(sum.Sum(nil))
+	ids      blobIDs
 }
 
 // Push is a commit of generated files.
@@ -106,26 +97,25 @@ func (h *Host) Revision(ctx context.Context, name string) (int, error) {
 	return corpus.Revision(state.AcknowledgedCommit)
 }
 
-// Import creates a repository and pushes its revision 0, naming duplicates instead of sending them where it can.
-func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed, error) {
-	if err := h.PutRepo(ctx, repo.Name, repo.Settings()); err != nil {
-		return Pushed{}, err
-	}
+// Import creates a repository with its revision 0, naming duplicates instead of sending them where it can.
+func (h *Host) Import(ctx context.Context, repo *corpus.Repo) error {
+	all := repo.Settings()
+	settings := &api.FirstSettings{Public: all.Public, Readers: all.Readers, Stars: all.Stars, Fork: all.Fork, Archived: all.Archived}
 	push := Push{
-		Header: api.PushHeader{Repo: repo.Name, Commit: corpus.Commit(0), Base: new(""), Full: true, Files: repo.Len()},
-		Files:  repo.Files(), Refer: h.duplicates(repo), Wait: wait,
+		Header: api.PushHeader{Repo: repo.Name, Commit: corpus.Commit(0), Base: new(""), Full: true, Files: repo.Len(), Settings: settings},
+		Files:  repo.Files(), Refer: h.duplicates(repo),
 	}
 	// A fork's origin is nearly always there, so it isn't worth asking first.
 	ask := !repo.Fork()
 	for {
 		if ask {
 			if err := h.dropMissing(ctx, push.Refer); err != nil {
-				return Pushed{}, err
+				return err
 			}
 		}
-		pushed, err := h.Push(ctx, push)
+		_, err := h.Push(ctx, push)
 		if !api.HasCode(err, api.CodeMissingBlobs) || len(push.Refer) == 0 {
-			return pushed, err
+			return err
 		}
 		if ask { // Shards have gone silent since they were asked.
 			clear(push.Refer)
@@ -136,12 +126,10 @@ func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed
 
 func (h *Host) duplicates(repo *corpus.Repo) map[corpus.Blob]string {
 	ids, bytes := map[corpus.Blob]string{}, 0
-	var content []byte
 	for file := range repo.Files() {
 		if file.Shared && file.Blob.Size > 0 {
-			content = h.Corpus.Append(content[:0], file.Blob)
-			ids[file.Blob] = BlobID(content)
-			bytes += len(content)
+			ids[file.Blob] = h.ids.of(h.Corpus, file.Blob)
+			bytes += file.Blob.Size
 		}
 	}
 	if bytes < minReferredBytes {

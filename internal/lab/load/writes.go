@@ -59,8 +59,7 @@ func (p *Player) push(ctx context.Context, random *rand.Rand, due time.Time) {
 	if random.IntN(importEvery) == 0 {
 		repo := p.Corpus.Repo(p.Corpus.Repos + random.IntN(maxIndex-p.Corpus.Repos))
 		time.Sleep(time.Until(due))
-		_, err := p.Import(ctx, repo, false)
-		p.finish(ClassImport, due, err)
+		p.finish(ClassImport, due, p.Import(ctx, repo))
 		return
 	}
 	repo, release := p.reserve(random, func(repo *corpus.Repo) string { return "push " + repo.Name })
