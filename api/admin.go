@@ -69,6 +69,8 @@ type Status struct {
 	Log           LogStatus   `json:"log"`
 	// Syncs has the first of those that fail, or that have stale repositories.
 	Syncs []Sync `json:"syncs,omitempty"`
+	// Lease is set if permissions are copied from a code host.
+	Lease Lease `json:"lease,omitzero"`
 	// DamagedRepos counts the repositories that have lost data, and Damaged names the first MaxDamaged.
 	DamagedRepos int64    `json:"damaged_repos"`
 	Damaged      []string `json:"damaged,omitempty"`

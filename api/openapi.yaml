@@ -277,6 +277,43 @@ paths:
       security: [{admin: []}]
       responses: *syncWritten
 
+  /api/v1/permissions:
+    get:
+      operationId: getPermissions
+      summary: Whether permissions are copied from a code host, and for how long they still count
+      security: [{admin: []}, {session: [], sessionID: []}]
+      responses: &permissions
+        "200":
+          description: How the lease stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Permissions"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: resetPermissions
+      summary: End the lease, empty the roster, and end the tokens and sessions of all the host's users
+      security: [{admin: []}]
+      responses: *permissions
+
+  /api/v1/permissions/begin:
+    post:
+      operationId: beginPass
+      summary: Begin a pass of copying permissions, and end any earlier one. Read the host only afterwards
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/PassRequest"}}}
+      responses: &pass
+        "200":
+          description: The pass's number.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pass"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/permissions/finish:
+    post:
+      operationId: finishPass
+      summary: Let the host's users read until the pass's beginning plus its TTL
+      security: [{admin: []}]
+      parameters: [{$ref: "#/components/parameters/Spur-Pass"}]
+      responses: *pass
+
   /api/v1/teams:
     get:
       operationId: listTeams
@@ -525,6 +562,7 @@ components:
     path: {name: path, in: query, schema: {type: string}}
     path_base64: {name: path_base64, in: query, description: "In place of path, for one that isn't UTF-8.", schema: {type: string, format: byte}}
     snapshot: {name: snapshot, in: query, description: That of a search. The default is the newest., schema: {type: string}}
+    Spur-Pass: {name: Spur-Pass, in: header, description: "The number of a pass. Any write of settings, teams or tokens may have it, and then gets 412 once a later pass has begun.", schema: {type: string}}
     If-Match: {name: If-Match, in: header, description: "Write only at one of these ETags, or with * only if it exists. Otherwise 412.", schema: {type: string}}
     If-None-Match: {name: If-None-Match, in: header, description: "Write only if it doesn't exist. Otherwise 412.", schema: {type: string, enum: ["*"]}}
 
@@ -950,6 +988,32 @@ components:
         repo: {type: string, description: It needn't exist.}
         last_checked: {type: string, format: date-time, description: "Its last successful check, if any is known."}
         error: {type: string, maxLength: 400}
+    PassRequest:
+      type: object
+      properties:
+        host: {type: string, description: "The code host's URL. If users sign in there, it must be the gateway's --sign-in-url."}
+        linked: {type: boolean, description: Users are named by their subjects at the gateway's OIDC provider.}
+        ttl_seconds: {type: number, minimum: 30, maximum: 604800, default: 3600}
+    Pass:
+      type: object
+      required: [pass]
+      properties: {pass: {type: string, description: For the header Spur-Pass.}}
+    Lease:
+      type: object
+      required: [host, issuer, pass, copied_at, ttl_seconds, seconds_left]
+      properties:
+        host: {type: string}
+        issuer: {type: string, description: The provider whose users the permissions are for.}
+        pass: {type: string, description: The newest that has begun.}
+        copied_at: {type: string, format: date-time, description: The beginning of the last pass that finished.}
+        ttl_seconds: {type: number}
+        seconds_left: {type: number, description: "At 0, the host's users get 503."}
+    Permissions:
+      type: object
+      required: [copied]
+      properties:
+        copied: {type: boolean}
+        lease: {$ref: "#/components/schemas/Lease"}
     SyncName:
       type: object
       required: [name]
@@ -1096,6 +1160,7 @@ components:
         content_bytes: {type: integer, description: Their size.}
         index_bytes: {type: integer, description: All that one replica stores for it.}
         pending_pushes: {type: integer}
+        lease: {$ref: "#/components/schemas/Lease"}
         damaged_repos: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}

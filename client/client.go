@@ -59,6 +59,8 @@ type Client struct {
 	token    func() string
 	http     *http.Client
 	retryFor time.Duration
+	// pass is set by BeginPass.
+	pass string
 }
 
 // New checks the configuration. It makes no connection.
@@ -242,6 +244,9 @@ func (c *Client) attempt(ctx context.Context, req request) (io.ReadCloser, error
 	}
 	if token := c.token(); token != "" {
 		out.Header.Set("Authorization", "Bearer "+token)
+	}
+	if c.pass != "" {
+		out.Header.Set(api.PassHeader, c.pass)
 	}
 	send := c.roundTrip
 	if req.unbounded {

@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: "{{ $value }} mirrored repositories haven't reached their source for longer than --stale-after."
           description: Answers say so. `spur status` names the sync and its errors. If it has ended for good, use `spur mirror retire`.
+      - alert: SpurSyncStale
+        expr: max(spur_permissions_lease_used) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the lease on copied permissions has passed. When it ends, the code host's users can't search."
+          description: "`spur status` has the time left. Check that `spur sync --permissions` runs, and read its log."
       - alert: SpurSyncFails
         expr: max(spur_failing_syncs) > 0
         for: 30m

@@ -11,6 +11,7 @@ tests:
       - {series: spur_shards_replicated, values: 4x120}
       - {series: spur_damaged_repos, values: 0x120}
       - {series: spur_stale_repos, values: 0x30 9x2 0x87}
+      - {series: spur_permissions_lease_used, values: 0.3x120}
       - {series: spur_failing_syncs, values: 0x30 1x15 0x74}
       - {series: 'up{job="spur", instance="restarted"}', values: 1x50 0 1x68}
       - {series: 'up{job="another"}', values: 0x120}
@@ -67,6 +68,14 @@ tests:
           - {labels: '{alertname="SpurArchiveBehind"}', value: 1}
           - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
+
+  - name: half of the lease on permissions fires at once
+    interval: 1m
+    input_series:
+      - {series: spur_permissions_lease_used, values: 0+0.0166x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SpurSyncStale"})', eval_time: 30m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="SpurSyncStale", alertstate="firing"})', eval_time: 31m, exp_samples: [{labels: '{}', value: 1}]}
 
   - name: a backup that is over a day old fires
     interval: 1m

@@ -61,8 +61,11 @@ func describeSync(s api.Sync) []string {
 	return lines
 }
 
-// printMirrors adds the mirrors that are in trouble to the status.
+// printMirrors adds the lease and the mirrors that are in trouble to the status.
 func printMirrors(table *table, s *api.Status) {
+	if s.Lease.Pass != "" {
+		table.row("access", s.Lease)
+	}
 	if s.Stale.Repos > 0 {
 		table.row("sources", s.Stale)
 	}

@@ -51,7 +51,7 @@ func tokenListCommand() *cobra.Command {
 			if len(token.Push) > 0 {
 				rights = "pushes to " + strings.Join(token.Push, ", ")
 			}
-			return []any{token.ID, token.User, token.Expires.Format(time.RFC3339), rights}
+			return []any{token.ID, token.User, token.Expires.Format(time.RFC3339), rights, token.Label}
 		})
 	})
 }

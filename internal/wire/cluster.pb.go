@@ -229,7 +229,9 @@ type Credentials struct {
 	// SHA-256 of any other bearer token.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// Where a caller without a token is. It gives no rights, and only tells such callers apart.
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// The provider that has vouched for the user, if one has.
+	Issuer        string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *Credentials) GetTokenHash() []byte {
 func (x *Credentials) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *Credentials) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
 	}
 	return ""
 }
@@ -1809,7 +1818,9 @@ type MirrorStatus struct {
 	Stale        *Lag                   `protobuf:"bytes,1,opt,name=stale,proto3" json:"stale,omitempty"`
 	FailingSyncs uint32                 `protobuf:"varint,2,opt,name=failing_syncs,json=failingSyncs,proto3" json:"failing_syncs,omitempty"`
 	// The first syncs that fail or have stale repositories, each with its first failures.
-	Troubled      []*SyncStatus `protobuf:"bytes,3,rep,name=troubled,proto3" json:"troubled,omitempty"`
+	Troubled []*SyncStatus `protobuf:"bytes,3,rep,name=troubled,proto3" json:"troubled,omitempty"`
+	// Absent unless permissions are copied.
+	Lease         *LeaseStatus `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1876,66 @@ func (x *MirrorStatus) GetTroubled() []*SyncStatus {
 	return nil
 }
 
+func (x *MirrorStatus) GetLease() *LeaseStatus {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+type LeaseStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Permissions *Permissions           `protobuf:"bytes,1,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	// Zero once it has ended.
+	LeftMs        int64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseStatus) Reset() {
+	*x = LeaseStatus{}
+	mi := &file_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseStatus) ProtoMessage() {}
+
+func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
+func (*LeaseStatus) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LeaseStatus) GetPermissions() *Permissions {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+func (x *LeaseStatus) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 type ListSyncsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -1874,7 +1945,7 @@ type ListSyncsRequest struct {
 
 func (x *ListSyncsRequest) Reset() {
 	*x = ListSyncsRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1957,7 @@ func (x *ListSyncsRequest) String() string {
 func (*ListSyncsRequest) ProtoMessage() {}
 
 func (x *ListSyncsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1970,7 @@ func (x *ListSyncsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSyncsRequest.ProtoReflect.Descriptor instead.
 func (*ListSyncsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSyncsRequest) GetAfter() string {
@@ -1919,7 +1990,7 @@ type ListSyncsResponse struct {
 
 func (x *ListSyncsResponse) Reset() {
 	*x = ListSyncsResponse{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2002,7 @@ func (x *ListSyncsResponse) String() string {
 func (*ListSyncsResponse) ProtoMessage() {}
 
 func (x *ListSyncsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2015,7 @@ func (x *ListSyncsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSyncsResponse.ProtoReflect.Descriptor instead.
 func (*ListSyncsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSyncsResponse) GetSyncs() []*SyncStatus {
@@ -1970,7 +2041,7 @@ type GetTeamRequest struct {
 
 func (x *GetTeamRequest) Reset() {
 	*x = GetTeamRequest{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2053,7 @@ func (x *GetTeamRequest) String() string {
 func (*GetTeamRequest) ProtoMessage() {}
 
 func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2066,7 @@ func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
 func (*GetTeamRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTeamRequest) GetName() string {
@@ -2015,7 +2086,7 @@ type GetTeamResponse struct {
 
 func (x *GetTeamResponse) Reset() {
 	*x = GetTeamResponse{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2098,7 @@ func (x *GetTeamResponse) String() string {
 func (*GetTeamResponse) ProtoMessage() {}
 
 func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2111,7 @@ func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
 func (*GetTeamResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTeamResponse) GetTeam() *SetTeam {
@@ -2062,7 +2133,7 @@ type ListFormerNamesRequest struct {
 
 func (x *ListFormerNamesRequest) Reset() {
 	*x = ListFormerNamesRequest{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2145,7 @@ func (x *ListFormerNamesRequest) String() string {
 func (*ListFormerNamesRequest) ProtoMessage() {}
 
 func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2158,7 @@ func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFormerNamesRequest) GetName() string {
@@ -2115,7 +2186,7 @@ type ListFormerNamesResponse struct {
 
 func (x *ListFormerNamesResponse) Reset() {
 	*x = ListFormerNamesResponse{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2198,7 @@ func (x *ListFormerNamesResponse) String() string {
 func (*ListFormerNamesResponse) ProtoMessage() {}
 
 func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2211,7 @@ func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFormerNamesResponse) GetNames() []*FormerName {
@@ -2166,7 +2237,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2249,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2262,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -2211,7 +2282,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2294,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2307,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -2264,7 +2335,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2347,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2360,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -2317,7 +2388,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2400,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2413,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -2371,7 +2442,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2454,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2467,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -2432,7 +2503,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2515,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2528,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -2485,7 +2556,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2568,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2581,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -2540,7 +2611,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2623,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2636,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -2599,7 +2670,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2682,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2695,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -2648,7 +2719,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2731,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2744,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -2715,7 +2786,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2798,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2811,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -2766,7 +2837,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2849,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2862,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Scrubber) GetName() string {
@@ -2816,7 +2887,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2899,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2912,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -2922,7 +2993,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3005,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3018,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -3099,7 +3170,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3182,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3195,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ObjectName) GetName() string {
@@ -3142,7 +3213,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3225,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3238,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -3189,7 +3260,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3272,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3285,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -3278,7 +3349,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3361,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3374,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -3338,7 +3409,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3421,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3434,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -3390,7 +3461,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3473,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3486,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -3438,7 +3509,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3521,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3534,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -3499,7 +3570,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3582,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3595,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -3563,7 +3634,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3646,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3659,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -3679,7 +3750,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3762,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3775,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -3800,7 +3871,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3883,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3896,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -3875,7 +3946,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3958,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3971,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{53}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -3934,7 +4005,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4017,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4030,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -4017,7 +4088,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4100,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4113,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -4264,7 +4335,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4347,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4360,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{56}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -4331,7 +4402,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4414,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4427,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{57}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -4385,7 +4456,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4468,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4481,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{58}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -4456,7 +4527,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4539,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4552,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -4539,7 +4610,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4622,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +4635,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -4627,17 +4698,18 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\x1a\n" +
+	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\x11permissions.proto\x1a\fsearch.proto\x1a\n" +
 	"sync.proto\"\x1e\n" +
 	"\bRunBytes\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
-	"\x05Empty\"p\n" +
+	"\x05Empty\"\x88\x01\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"4\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"4\n" +
 	"\x0fIdentifyRequest\x12!\n" +
 	"\ftoken_hashes\x18\x01 \x03(\fR\vtokenHashes\"<\n" +
 	"\x10IdentifyResponse\x12(\n" +
@@ -4786,11 +4858,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05repos\x18\x02 \x01(\rR\x05repos\x12\x1f\n" +
 	"\vstale_repos\x18\x03 \x01(\rR\n" +
 	"staleRepos\x12#\n" +
-	"\rfailing_repos\x18\x04 \x01(\rR\ffailingRepos\"\x82\x01\n" +
+	"\rfailing_repos\x18\x04 \x01(\rR\ffailingRepos\"\xab\x01\n" +
 	"\fMirrorStatus\x12\x1f\n" +
 	"\x05stale\x18\x01 \x01(\v2\t.spur.LagR\x05stale\x12#\n" +
 	"\rfailing_syncs\x18\x02 \x01(\rR\ffailingSyncs\x12,\n" +
-	"\btroubled\x18\x03 \x03(\v2\x10.spur.SyncStatusR\btroubled\"(\n" +
+	"\btroubled\x18\x03 \x03(\v2\x10.spur.SyncStatusR\btroubled\x12'\n" +
+	"\x05lease\x18\x04 \x01(\v2\x11.spur.LeaseStatusR\x05lease\"[\n" +
+	"\vLeaseStatus\x123\n" +
+	"\vpermissions\x18\x01 \x01(\v2\x11.spur.PermissionsR\vpermissions\x12\x17\n" +
+	"\aleft_ms\x18\x02 \x01(\x03R\x06leftMs\"(\n" +
 	"\x10ListSyncsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"O\n" +
 	"\x11ListSyncsResponse\x12&\n" +
@@ -5102,7 +5178,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5128,207 +5204,211 @@ var file_cluster_proto_goTypes = []any{
 	(*Mirrored)(nil),                // 21: spur.Mirrored
 	(*SyncStatus)(nil),              // 22: spur.SyncStatus
 	(*MirrorStatus)(nil),            // 23: spur.MirrorStatus
-	(*ListSyncsRequest)(nil),        // 24: spur.ListSyncsRequest
-	(*ListSyncsResponse)(nil),       // 25: spur.ListSyncsResponse
-	(*GetTeamRequest)(nil),          // 26: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 27: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 28: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 29: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 30: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 31: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 32: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 33: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 34: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 35: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 36: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 37: spur.PinRequest
-	(*GetMapRequest)(nil),           // 38: spur.GetMapRequest
-	(*Map)(nil),                     // 39: spur.Map
-	(*RepairTreeRequest)(nil),       // 40: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 41: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 42: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 43: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 44: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 45: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 46: spur.AccessPage
-	(*PastWord)(nil),                // 47: spur.PastWord
-	(*FollowRequest)(nil),           // 48: spur.FollowRequest
-	(*Updates)(nil),                 // 49: spur.Updates
-	(*Reports)(nil),                 // 50: spur.Reports
-	(*Feeders)(nil),                 // 51: spur.Feeders
-	(*NodeReport)(nil),              // 52: spur.NodeReport
-	(*ReplicaReport)(nil),           // 53: spur.ReplicaReport
-	(*Assignment)(nil),              // 54: spur.Assignment
-	(*SlicesRequest)(nil),           // 55: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 56: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 57: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 58: spur.PaceRequest
-	(*PaceResponse)(nil),            // 59: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 60: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 61: spur.EtcdMember
-	(*NodeStatus)(nil),              // 62: spur.NodeStatus
-	nil,                             // 63: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 64: spur.ListReposResponse.MirroredEntry
-	nil,                             // 65: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 66: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 67: spur.ReplicaReport.PushesEntry
-	nil,                             // 68: spur.SlicesResponse.SlicesEntry
-	nil,                             // 69: spur.ClusterStatus.GatewaysEntry
-	(*Cluster)(nil),                 // 70: spur.Cluster
-	(*View)(nil),                    // 71: spur.View
-	(*Repo)(nil),                    // 72: spur.Repo
-	(*BundleRef)(nil),               // 73: spur.BundleRef
-	(*StoreMarker)(nil),             // 74: spur.StoreMarker
-	(*Sync)(nil),                    // 75: spur.Sync
-	(*SetTeam)(nil),                 // 76: spur.SetTeam
-	(*FormerName)(nil),              // 77: spur.FormerName
-	(*AddToken)(nil),                // 78: spur.AddToken
-	(*Node)(nil),                    // 79: spur.Node
-	(*Placement)(nil),               // 80: spur.Placement
-	(*LostPush)(nil),                // 81: spur.LostPush
-	(*Checkpoint)(nil),              // 82: spur.Checkpoint
-	(*Renewal)(nil),                 // 83: spur.Renewal
-	(*CheckpointFile)(nil),          // 84: spur.CheckpointFile
-	(*Update)(nil),                  // 85: spur.Update
-	(*Release)(nil),                 // 86: spur.Release
-	(*Command)(nil),                 // 87: spur.Command
-	(*Run)(nil),                     // 88: spur.Run
-	(*Result)(nil),                  // 89: spur.Result
-	(*Commit)(nil),                  // 90: spur.Commit
+	(*LeaseStatus)(nil),             // 24: spur.LeaseStatus
+	(*ListSyncsRequest)(nil),        // 25: spur.ListSyncsRequest
+	(*ListSyncsResponse)(nil),       // 26: spur.ListSyncsResponse
+	(*GetTeamRequest)(nil),          // 27: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 28: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 29: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 30: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 31: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 32: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 33: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 34: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 35: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 36: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 37: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 38: spur.PinRequest
+	(*GetMapRequest)(nil),           // 39: spur.GetMapRequest
+	(*Map)(nil),                     // 40: spur.Map
+	(*RepairTreeRequest)(nil),       // 41: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 42: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 43: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 44: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 45: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 46: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 47: spur.AccessPage
+	(*PastWord)(nil),                // 48: spur.PastWord
+	(*FollowRequest)(nil),           // 49: spur.FollowRequest
+	(*Updates)(nil),                 // 50: spur.Updates
+	(*Reports)(nil),                 // 51: spur.Reports
+	(*Feeders)(nil),                 // 52: spur.Feeders
+	(*NodeReport)(nil),              // 53: spur.NodeReport
+	(*ReplicaReport)(nil),           // 54: spur.ReplicaReport
+	(*Assignment)(nil),              // 55: spur.Assignment
+	(*SlicesRequest)(nil),           // 56: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 57: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 58: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 59: spur.PaceRequest
+	(*PaceResponse)(nil),            // 60: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 61: spur.CatalogHealth
+	(*EtcdMember)(nil),              // 62: spur.EtcdMember
+	(*NodeStatus)(nil),              // 63: spur.NodeStatus
+	nil,                             // 64: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 65: spur.ListReposResponse.MirroredEntry
+	nil,                             // 66: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 67: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 68: spur.ReplicaReport.PushesEntry
+	nil,                             // 69: spur.SlicesResponse.SlicesEntry
+	nil,                             // 70: spur.ClusterStatus.GatewaysEntry
+	(*Cluster)(nil),                 // 71: spur.Cluster
+	(*View)(nil),                    // 72: spur.View
+	(*Repo)(nil),                    // 73: spur.Repo
+	(*BundleRef)(nil),               // 74: spur.BundleRef
+	(*StoreMarker)(nil),             // 75: spur.StoreMarker
+	(*Sync)(nil),                    // 76: spur.Sync
+	(*Permissions)(nil),             // 77: spur.Permissions
+	(*SetTeam)(nil),                 // 78: spur.SetTeam
+	(*FormerName)(nil),              // 79: spur.FormerName
+	(*AddToken)(nil),                // 80: spur.AddToken
+	(*Node)(nil),                    // 81: spur.Node
+	(*Placement)(nil),               // 82: spur.Placement
+	(*LostPush)(nil),                // 83: spur.LostPush
+	(*Checkpoint)(nil),              // 84: spur.Checkpoint
+	(*Renewal)(nil),                 // 85: spur.Renewal
+	(*CheckpointFile)(nil),          // 86: spur.CheckpointFile
+	(*Update)(nil),                  // 87: spur.Update
+	(*Release)(nil),                 // 88: spur.Release
+	(*Command)(nil),                 // 89: spur.Command
+	(*Run)(nil),                     // 90: spur.Run
+	(*Result)(nil),                  // 91: spur.Result
+	(*Commit)(nil),                  // 92: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	70, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	71, // 3: spur.BeginResponse.view:type_name -> spur.View
+	71, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	72, // 3: spur.BeginResponse.view:type_name -> spur.View
 	10, // 4: spur.BeginResponse.lag:type_name -> spur.Lag
 	10, // 5: spur.BeginResponse.stale:type_name -> spur.Lag
 	12, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
 	11, // 7: spur.Lag.behind:type_name -> spur.Behind
 	12, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	4,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	70, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	72, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	71, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	73, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	21, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	73, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	74, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	72, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
-	63, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	64, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	74, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	75, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	73, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	64, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	65, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	4,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	72, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	65, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	66, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	75, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	73, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	66, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	67, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	76, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
 	10, // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
 	22, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	22, // 25: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	76, // 26: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	77, // 27: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	78, // 28: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	35, // 29: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	70, // 30: spur.Map.cluster:type_name -> spur.Cluster
-	79, // 31: spur.Map.nodes:type_name -> spur.Node
-	80, // 32: spur.Map.placements:type_name -> spur.Placement
-	81, // 33: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	82, // 34: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	83, // 35: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	74, // 36: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	84, // 37: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	82, // 38: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	83, // 39: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	47, // 40: spur.AccessPage.history:type_name -> spur.PastWord
-	85, // 41: spur.Updates.list:type_name -> spur.Update
-	52, // 42: spur.Reports.list:type_name -> spur.NodeReport
-	86, // 43: spur.Reports.release:type_name -> spur.Release
-	79, // 44: spur.NodeReport.node:type_name -> spur.Node
-	53, // 45: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	67, // 46: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	81, // 47: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	70, // 48: spur.Assignment.cluster:type_name -> spur.Cluster
-	73, // 49: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	68, // 50: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	70, // 51: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	10, // 52: spur.ClusterStatus.lag:type_name -> spur.Lag
-	23, // 53: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	62, // 54: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,  // 55: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	69, // 56: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	61, // 57: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	86, // 58: spur.CatalogHealth.release:type_name -> spur.Release
-	86, // 59: spur.EtcdMember.release:type_name -> spur.Release
-	79, // 60: spur.NodeStatus.node:type_name -> spur.Node
-	21, // 61: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	21, // 62: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 63: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	86, // 64: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,  // 65: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	13, // 66: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	15, // 67: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	17, // 68: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	19, // 69: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	26, // 70: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	30, // 71: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	28, // 72: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	24, // 73: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	32, // 74: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,  // 75: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	34, // 76: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	38, // 77: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	42, // 78: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	45, // 79: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	48, // 80: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,  // 81: spur.Catalog.Health:input_type -> spur.Empty
-	87, // 82: spur.Catalog.Submit:input_type -> spur.Command
-	34, // 83: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	37, // 84: spur.Catalog.Pin:input_type -> spur.PinRequest
-	50, // 85: spur.Catalog.Report:input_type -> spur.Reports
-	3,  // 86: spur.Catalog.Status:input_type -> spur.Empty
-	58, // 87: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	40, // 88: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	41, // 89: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	44, // 90: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	87, // 91: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	37, // 92: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	34, // 93: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	55, // 94: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	88, // 95: spur.Trees.ReadRun:input_type -> spur.Run
-	9,  // 96: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	14, // 97: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	16, // 98: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	18, // 99: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	20, // 100: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	27, // 101: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	31, // 102: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	29, // 103: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	25, // 104: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	33, // 105: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,  // 106: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,  // 107: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	39, // 108: spur.Catalog.GetMap:output_type -> spur.Map
-	43, // 109: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	46, // 110: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	49, // 111: spur.Catalog.Follow:output_type -> spur.Updates
-	60, // 112: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	89, // 113: spur.Catalog.Submit:output_type -> spur.Result
-	36, // 114: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,  // 115: spur.Catalog.Pin:output_type -> spur.Empty
-	51, // 116: spur.Catalog.Report:output_type -> spur.Feeders
-	57, // 117: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	59, // 118: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	90, // 119: spur.Catalog.RepairTree:output_type -> spur.Commit
-	41, // 120: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,  // 121: spur.Catalog.FindObject:output_type -> spur.Empty
-	89, // 122: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,  // 123: spur.Catalog.RelayPin:output_type -> spur.Empty
-	36, // 124: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	56, // 125: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,  // 126: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	96, // [96:127] is the sub-list for method output_type
-	65, // [65:96] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	24, // 25: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	77, // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	22, // 27: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	78, // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	79, // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	80, // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	36, // 31: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	71, // 32: spur.Map.cluster:type_name -> spur.Cluster
+	81, // 33: spur.Map.nodes:type_name -> spur.Node
+	82, // 34: spur.Map.placements:type_name -> spur.Placement
+	83, // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	84, // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	85, // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	75, // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	86, // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	84, // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	85, // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	48, // 42: spur.AccessPage.history:type_name -> spur.PastWord
+	87, // 43: spur.Updates.list:type_name -> spur.Update
+	53, // 44: spur.Reports.list:type_name -> spur.NodeReport
+	88, // 45: spur.Reports.release:type_name -> spur.Release
+	81, // 46: spur.NodeReport.node:type_name -> spur.Node
+	54, // 47: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	68, // 48: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	83, // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	71, // 50: spur.Assignment.cluster:type_name -> spur.Cluster
+	74, // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	69, // 52: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	71, // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	10, // 54: spur.ClusterStatus.lag:type_name -> spur.Lag
+	23, // 55: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	63, // 56: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,  // 57: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	70, // 58: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	62, // 59: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	88, // 60: spur.CatalogHealth.release:type_name -> spur.Release
+	88, // 61: spur.EtcdMember.release:type_name -> spur.Release
+	81, // 62: spur.NodeStatus.node:type_name -> spur.Node
+	21, // 63: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	21, // 64: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 65: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	88, // 66: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,  // 67: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	13, // 68: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	15, // 69: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	17, // 70: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	19, // 71: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	27, // 72: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	31, // 73: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	29, // 74: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	25, // 75: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	33, // 76: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,  // 77: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	35, // 78: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	39, // 79: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	43, // 80: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	46, // 81: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	49, // 82: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,  // 83: spur.Catalog.Health:input_type -> spur.Empty
+	89, // 84: spur.Catalog.Submit:input_type -> spur.Command
+	35, // 85: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	38, // 86: spur.Catalog.Pin:input_type -> spur.PinRequest
+	51, // 87: spur.Catalog.Report:input_type -> spur.Reports
+	3,  // 88: spur.Catalog.Status:input_type -> spur.Empty
+	59, // 89: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	41, // 90: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	42, // 91: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	45, // 92: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	89, // 93: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	38, // 94: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	35, // 95: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	56, // 96: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	90, // 97: spur.Trees.ReadRun:input_type -> spur.Run
+	9,  // 98: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	14, // 99: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	16, // 100: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	18, // 101: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	20, // 102: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	28, // 103: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	32, // 104: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	30, // 105: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	26, // 106: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	34, // 107: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,  // 108: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,  // 109: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	40, // 110: spur.Catalog.GetMap:output_type -> spur.Map
+	44, // 111: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	47, // 112: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	50, // 113: spur.Catalog.Follow:output_type -> spur.Updates
+	61, // 114: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	91, // 115: spur.Catalog.Submit:output_type -> spur.Result
+	37, // 116: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,  // 117: spur.Catalog.Pin:output_type -> spur.Empty
+	52, // 118: spur.Catalog.Report:output_type -> spur.Feeders
+	58, // 119: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	60, // 120: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	92, // 121: spur.Catalog.RepairTree:output_type -> spur.Commit
+	42, // 122: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,  // 123: spur.Catalog.FindObject:output_type -> spur.Empty
+	91, // 124: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,  // 125: spur.Catalog.RelayPin:output_type -> spur.Empty
+	37, // 126: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	57, // 127: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,  // 128: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	98, // [98:129] is the sub-list for method output_type
+	67, // [67:98] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5337,17 +5417,18 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_log_proto_init()
+	file_permissions_proto_init()
 	file_search_proto_init()
 	file_sync_proto_init()
-	file_cluster_proto_msgTypes[33].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[50].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

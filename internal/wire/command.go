@@ -8,6 +8,10 @@ func NewCommandID() []byte { return []byte(rand.Text()) }
 // CodeOtherStore refuses a command whose Store isn't the log's marker. No caller of the API sees it.
 const CodeOtherStore = "other_store"
 
+// CodeLeaseEnded refuses a user whose copied permissions are too old. No other catalog would answer otherwise, so it isn't
+// api.CodeUnavailable until it leaves the gateway.
+const CodeLeaseEnded = "lease_ended"
+
 // CodeNotStored says that the leader's store lacks an object that the caller has just stored. No caller of the API sees it.
 const CodeNotStored = "not_stored"
 

@@ -925,6 +925,9 @@ type Command struct {
 	//	*Command_ReportSync
 	//	*Command_RetireSync
 	//	*Command_FinishUpgrade
+	//	*Command_BeginPass
+	//	*Command_FinishPass
+	//	*Command_ResetPermissions
 	//	*Command_SetShape
 	//	*Command_SetSpeeds
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
@@ -941,7 +944,9 @@ type Command struct {
 	MadeAt     uint64 `protobuf:"varint,90,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
 	MadeAtHash uint64 `protobuf:"fixed64,91,opt,name=made_at_hash,json=madeAtHash,proto3" json:"made_at_hash,omitempty"`
 	// If present: the id of the StoreMarker that its maker found in its own store. It is refused unless that is the log's.
-	Store         *uint64 `protobuf:"fixed64,120,opt,name=store,proto3,oneof" json:"store,omitempty"`
+	Store *uint64 `protobuf:"fixed64,120,opt,name=store,proto3,oneof" json:"store,omitempty"`
+	// If set: the number of the Pass that it belongs to. It is refused unless that is the newest.
+	Pass          uint64 `protobuf:"varint,155,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,6 +1157,33 @@ func (x *Command) GetFinishUpgrade() *FinishUpgrade {
 	return nil
 }
 
+func (x *Command) GetBeginPass() *BeginPass {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginPass); ok {
+			return x.BeginPass
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishPass() *FinishPass {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishPass); ok {
+			return x.FinishPass
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResetPermissions() *ResetPermissions {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ResetPermissions); ok {
+			return x.ResetPermissions
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetShape() *SetShape {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetShape); ok {
@@ -1215,6 +1247,13 @@ func (x *Command) GetMadeAtHash() uint64 {
 func (x *Command) GetStore() uint64 {
 	if x != nil && x.Store != nil {
 		return *x.Store
+	}
+	return 0
+}
+
+func (x *Command) GetPass() uint64 {
+	if x != nil {
+		return x.Pass
 	}
 	return 0
 }
@@ -1295,6 +1334,18 @@ type Command_FinishUpgrade struct {
 	FinishUpgrade *FinishUpgrade `protobuf:"bytes,200,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
 }
 
+type Command_BeginPass struct {
+	BeginPass *BeginPass `protobuf:"bytes,152,opt,name=begin_pass,json=beginPass,proto3,oneof"`
+}
+
+type Command_FinishPass struct {
+	FinishPass *FinishPass `protobuf:"bytes,153,opt,name=finish_pass,json=finishPass,proto3,oneof"`
+}
+
+type Command_ResetPermissions struct {
+	ResetPermissions *ResetPermissions `protobuf:"bytes,154,opt,name=reset_permissions,json=resetPermissions,proto3,oneof"`
+}
+
 type Command_SetShape struct {
 	SetShape *SetShape `protobuf:"bytes,13,opt,name=set_shape,json=setShape,proto3,oneof"`
 }
@@ -1338,6 +1389,12 @@ func (*Command_ReportSync) isCommand_Kind() {}
 func (*Command_RetireSync) isCommand_Kind() {}
 
 func (*Command_FinishUpgrade) isCommand_Kind() {}
+
+func (*Command_BeginPass) isCommand_Kind() {}
+
+func (*Command_FinishPass) isCommand_Kind() {}
+
+func (*Command_ResetPermissions) isCommand_Kind() {}
 
 func (*Command_SetShape) isCommand_Kind() {}
 
@@ -2467,7 +2524,9 @@ type AddToken struct {
 	// In the catalog's row only: the time of the log at which that life has surely passed.
 	SpentMs int64 `protobuf:"varint,62,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
 	// What its user says that it is for, if they made it.
-	Label         string `protobuf:"bytes,63,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,63,opt,name=label,proto3" json:"label,omitempty"`
+	// If set, its user made it. It is refused if they have so many such tokens.
+	OwnLimit      uint32 `protobuf:"varint,64,opt,name=own_limit,json=ownLimit,proto3" json:"own_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2563,6 +2622,13 @@ func (x *AddToken) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *AddToken) GetOwnLimit() uint32 {
+	if x != nil {
+		return x.OwnLimit
+	}
+	return 0
 }
 
 // RevokeTokens ends one token by its hash, or else all of a user's.
@@ -5023,6 +5089,10 @@ type Meta struct {
 	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
 	// The tokens that were added before this epoch have ended.
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
+	// So have those of the code host's users that were added before this one.
+	HostTokensFrom uint64 `protobuf:"varint,152,opt,name=host_tokens_from,json=hostTokensFrom,proto3" json:"host_tokens_from,omitempty"`
+	// Absent unless permissions are copied from a code host.
+	Permissions *Permissions `protobuf:"bytes,153,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	// If not zero: the log was rolled back, and once had another entry at this epoch. No catalog runs until a recovery.
 	LostEntry uint64 `protobuf:"varint,122,opt,name=lost_entry,json=lostEntry,proto3" json:"lost_entry,omitempty"`
 	// The epochs that each recovery kept of the generation before it, oldest first. Those before format 4 aren't listed.
@@ -5291,6 +5361,20 @@ func (x *Meta) GetTokensFrom() uint64 {
 		return x.TokensFrom
 	}
 	return 0
+}
+
+func (x *Meta) GetHostTokensFrom() uint64 {
+	if x != nil {
+		return x.HostTokensFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetPermissions() *Permissions {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
 }
 
 func (x *Meta) GetLostEntry() uint64 {
@@ -5929,7 +6013,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\x1a\n" +
+	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
 	"sync.proto\"\xd8\a\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -6023,8 +6107,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xd1\n" +
-	"\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\x97\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -6050,7 +6133,12 @@ const file_log_proto_rawDesc = "" +
 	"reportSync\x124\n" +
 	"\vretire_sync\x18\x97\x01 \x01(\v2\x10.spur.RetireSyncH\x00R\n" +
 	"retireSync\x12=\n" +
-	"\x0efinish_upgrade\x18\xc8\x01 \x01(\v2\x13.spur.FinishUpgradeH\x00R\rfinishUpgrade\x12-\n" +
+	"\x0efinish_upgrade\x18\xc8\x01 \x01(\v2\x13.spur.FinishUpgradeH\x00R\rfinishUpgrade\x121\n" +
+	"\n" +
+	"begin_pass\x18\x98\x01 \x01(\v2\x0f.spur.BeginPassH\x00R\tbeginPass\x124\n" +
+	"\vfinish_pass\x18\x99\x01 \x01(\v2\x10.spur.FinishPassH\x00R\n" +
+	"finishPass\x12F\n" +
+	"\x11reset_permissions\x18\x9a\x01 \x01(\v2\x16.spur.ResetPermissionsH\x00R\x10resetPermissions\x12-\n" +
 	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x121\n" +
 	"\n" +
 	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x12'\n" +
@@ -6061,7 +6149,8 @@ const file_log_proto_rawDesc = "" +
 	"\amade_at\x18Z \x01(\x04R\x06madeAt\x12 \n" +
 	"\fmade_at_hash\x18[ \x01(\x06R\n" +
 	"madeAtHash\x12\x19\n" +
-	"\x05store\x18x \x01(\x06H\x01R\x05store\x88\x01\x01B\x06\n" +
+	"\x05store\x18x \x01(\x06H\x01R\x05store\x88\x01\x01\x12\x13\n" +
+	"\x04pass\x18\x9b\x01 \x01(\x04R\x04passB\x06\n" +
 	"\x04kindB\b\n" +
 	"\x06_store\"Z\n" +
 	"\fPrecondition\x12\x16\n" +
@@ -6164,7 +6253,7 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xea\x01\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\x87\x02\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -6176,7 +6265,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x18< \x01(\fR\x06parent\x12\x17\n" +
 	"\alife_ms\x18= \x01(\x03R\x06lifeMs\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMs\x12\x14\n" +
-	"\x05label\x18? \x01(\tR\x05label\"6\n" +
+	"\x05label\x18? \x01(\tR\x05label\x12\x1b\n" +
+	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\x88\x04\n" +
@@ -6391,7 +6481,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xee\t\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xcf\n" +
+	"\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -6430,7 +6521,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
-	"tokensFrom\x12\x1d\n" +
+	"tokensFrom\x12)\n" +
+	"\x10host_tokens_from\x18\x98\x01 \x01(\x04R\x0ehostTokensFrom\x124\n" +
+	"\vpermissions\x18\x99\x01 \x01(\v2\x11.spur.PermissionsR\vpermissions\x12\x1d\n" +
 	"\n" +
 	"lost_entry\x18z \x01(\x04R\tlostEntry\x12A\n" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
@@ -6567,6 +6660,10 @@ var file_log_proto_goTypes = []any{
 	nil,                      // 63: spur.SetSpeeds.ByMachineEntry
 	(*ReportSync)(nil),       // 64: spur.ReportSync
 	(*RetireSync)(nil),       // 65: spur.RetireSync
+	(*BeginPass)(nil),        // 66: spur.BeginPass
+	(*FinishPass)(nil),       // 67: spur.FinishPass
+	(*ResetPermissions)(nil), // 68: spur.ResetPermissions
+	(*Permissions)(nil),      // 69: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -6600,46 +6697,50 @@ var file_log_proto_depIdxs = []int32{
 	64, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
 	65, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
 	61, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	42, // 31: spur.Command.set_shape:type_name -> spur.SetShape
-	43, // 32: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	10, // 33: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 34: spur.Result.refusal:type_name -> spur.Refusal
-	12, // 35: spur.Result.awaited:type_name -> spur.AwaitedPush
-	16, // 36: spur.SetRepo.readers:type_name -> spur.Readers
-	15, // 37: spur.SetRepo.origin:type_name -> spur.Origin
-	15, // 38: spur.FormerName.origin:type_name -> spur.Origin
-	22, // 39: spur.Roster.draft:type_name -> spur.RosterDraft
-	27, // 40: spur.Accept.commit:type_name -> spur.Commit
-	29, // 41: spur.Accept.bundles:type_name -> spur.BundleRef
-	15, // 42: spur.Accept.origin:type_name -> spur.Origin
-	14, // 43: spur.Accept.settings:type_name -> spur.SetRepo
-	28, // 44: spur.Commit.tree:type_name -> spur.Run
-	28, // 45: spur.MoveTree.tree:type_name -> spur.Run
-	32, // 46: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	31, // 47: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	32, // 48: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	31, // 49: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	63, // 50: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	47, // 51: spur.Placement.stand_ins:type_name -> spur.StandIn
-	27, // 52: spur.Repo.acknowledged:type_name -> spur.Commit
-	27, // 53: spur.Repo.indexed:type_name -> spur.Commit
-	15, // 54: spur.Repo.origin:type_name -> spur.Origin
-	29, // 55: spur.Push.bundles:type_name -> spur.BundleRef
-	52, // 56: spur.PushRow.push:type_name -> spur.Push
-	27, // 57: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 58: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 59: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 60: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	57, // 61: spur.Update.lists:type_name -> spur.ListOwner
-	56, // 62: spur.Update.access:type_name -> spur.AccessChange
-	52, // 63: spur.Update.accepted:type_name -> spur.Push
-	59, // 64: spur.Slice.ops:type_name -> spur.Op
-	60, // 65: spur.Slice.blobs:type_name -> spur.Blob
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	66, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	67, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	68, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	42, // 34: spur.Command.set_shape:type_name -> spur.SetShape
+	43, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	10, // 36: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 37: spur.Result.refusal:type_name -> spur.Refusal
+	12, // 38: spur.Result.awaited:type_name -> spur.AwaitedPush
+	16, // 39: spur.SetRepo.readers:type_name -> spur.Readers
+	15, // 40: spur.SetRepo.origin:type_name -> spur.Origin
+	15, // 41: spur.FormerName.origin:type_name -> spur.Origin
+	22, // 42: spur.Roster.draft:type_name -> spur.RosterDraft
+	27, // 43: spur.Accept.commit:type_name -> spur.Commit
+	29, // 44: spur.Accept.bundles:type_name -> spur.BundleRef
+	15, // 45: spur.Accept.origin:type_name -> spur.Origin
+	14, // 46: spur.Accept.settings:type_name -> spur.SetRepo
+	28, // 47: spur.Commit.tree:type_name -> spur.Run
+	28, // 48: spur.MoveTree.tree:type_name -> spur.Run
+	32, // 49: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	31, // 50: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	32, // 51: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	31, // 52: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	63, // 53: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	47, // 54: spur.Placement.stand_ins:type_name -> spur.StandIn
+	27, // 55: spur.Repo.acknowledged:type_name -> spur.Commit
+	27, // 56: spur.Repo.indexed:type_name -> spur.Commit
+	15, // 57: spur.Repo.origin:type_name -> spur.Origin
+	29, // 58: spur.Push.bundles:type_name -> spur.BundleRef
+	52, // 59: spur.PushRow.push:type_name -> spur.Push
+	27, // 60: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 61: spur.Meta.cluster:type_name -> spur.Cluster
+	69, // 62: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 63: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 64: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	57, // 65: spur.Update.lists:type_name -> spur.ListOwner
+	56, // 66: spur.Update.access:type_name -> spur.AccessChange
+	52, // 67: spur.Update.accepted:type_name -> spur.Push
+	59, // 68: spur.Slice.ops:type_name -> spur.Op
+	60, // 69: spur.Slice.blobs:type_name -> spur.Blob
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6647,6 +6748,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_permissions_proto_init()
 	file_sync_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_log_proto_msgTypes[9].OneofWrappers = []any{
@@ -6668,6 +6770,9 @@ func file_log_proto_init() {
 		(*Command_ReportSync)(nil),
 		(*Command_RetireSync)(nil),
 		(*Command_FinishUpgrade)(nil),
+		(*Command_BeginPass)(nil),
+		(*Command_FinishPass)(nil),
+		(*Command_ResetPermissions)(nil),
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
 	}

@@ -30,6 +30,8 @@ const (
 	TokenLife = 10 * 365 * 24 * time.Hour
 	// Sessions is how many browsers one token keeps signed in. It bounds the rows that a user can make.
 	Sessions = 100
+	// OwnTokens is how many tokens a user may have and still make one. It bounds those rows too.
+	OwnTokens = 100
 	// ExportAge is how long after an export began it may still be resumed.
 	ExportAge = time.Hour
 	// FolderEntries is more than anyone scrolls through.

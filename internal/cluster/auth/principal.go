@@ -33,6 +33,8 @@ type Principal struct {
 	Token TokenHash
 	// SignedInAtProvider says that the session began with a sign-in there, and not with a token.
 	SignedInAtProvider bool
+	// Issuer is the provider that has vouched for the user, by a sign-in or a JWT.
+	Issuer string
 	// OnlyMCP says that the token was granted for /mcp alone.
 	OnlyMCP bool
 }
@@ -89,9 +91,9 @@ func (p Principal) Credentials() *wire.Credentials {
 	case p.Role == Anonymous:
 		return &wire.Credentials{Address: p.Address}
 	case !p.hasRow():
-		return &wire.Credentials{User: p.User}
+		return &wire.Credentials{User: p.User, Issuer: p.Issuer}
 	case p.Role == Reader:
-		return &wire.Credentials{TokenHash: hash[:], User: p.User}
+		return &wire.Credentials{TokenHash: hash[:], User: p.User, Issuer: p.Issuer}
 	}
 	// A pusher's searches are all refused, and mustn't use up the share of a user of the same name.
 	return &wire.Credentials{TokenHash: hash[:]}

@@ -102,7 +102,7 @@ func (r *Resolver) ofToken(ctx context.Context, token string) (Principal, *verif
 	}
 	who := Principal{Role: Reader, User: verified.user, Proof: ByJWT, Token: hash}
 	if r.cfg.Provider != nil {
-		who.User = r.cfg.Provider.cfg.UserPrefix() + who.User
+		who.User, who.Issuer = r.cfg.Provider.cfg.UserPrefix()+who.User, r.cfg.Provider.issuer
 	}
 	return who, verified, nil
 }

@@ -91,7 +91,7 @@ func (r *Resolver) ofCookie(ctx context.Context, cookie Cookie) (Principal, erro
 		// The row vouches for the whole text, and so for the name.
 		fingerprint, encodedName, _ := strings.Cut(proof, ".")
 		name, _ := sealEncoding.DecodeString(encodedName)
-		who.Name, who.SignedInAtProvider = string(name), true
+		who.Name, who.SignedInAtProvider, who.Issuer = string(name), true, r.cfg.Provider.issuer
 		holds = fingerprint == r.cfg.Provider.fingerprint
 	case kind == byAdmin && r.cfg.Admin.sealed(proof, secret):
 		who.Role = Admin

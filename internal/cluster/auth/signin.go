@@ -59,7 +59,7 @@ func (r *Resolver) SessionOfCode(ctx context.Context, req api.SignInRequest) (*S
 	if err != nil {
 		return nil, err
 	}
-	who := Principal{Role: Reader, User: p.cfg.UserPrefix() + found.id, Proof: ByCode, SignedInAtProvider: true}
+	who := Principal{Role: Reader, User: p.cfg.UserPrefix() + found.id, Proof: ByCode, SignedInAtProvider: true, Issuer: p.issuer}
 	if limits.CheckName("a name", found.name) == nil {
 		who.Name = found.name
 	}

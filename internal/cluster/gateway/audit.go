@@ -53,6 +53,7 @@ var actions = map[string]action{
 	"DELETE /api/v1/repos/{name...}": {"delete_repo", false},
 	"PUT /api/v1/teams/{name...}":    {"set_team", false},
 	"PATCH /api/v1/teams/{name...}":  {"set_team", false},
+	"DELETE /api/v1/permissions":     {"reset_permissions", false},
 	// Clients read a repository's settings before they remove a reader, so this must work while the log doesn't.
 	"GET /api/v1/repos/{name...}": {"show_repo", false},
 }

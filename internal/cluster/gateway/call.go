@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -178,7 +179,11 @@ const (
 
 // refusalOf hides an internal error from the caller, since it may name what they can't read.
 func (c *call) refusalOf(err error) *api.Error {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	switch {
+	case isRefusal && refusal.Code == wire.CodeLeaseEnded:
+		return &api.Error{Code: api.CodeUnavailable, Message: refusal.Message, Hint: refusal.Hint, RetryAfter: leaseRetryAfter}
+	case isRefusal:
 		return refusal
 	}
 	hint := "Try again shortly."

@@ -85,19 +85,20 @@ type clusterCollector struct{ catalog Catalog }
 var catalogUp = gauge("spur_catalog_up", "1 if the catalog's leader answered this scrape.")
 
 var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
-	gauge("spur_shards", "Shards in the cluster."):                              func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Serving().Len()) },
-	gauge("spur_shards_serving", "Shards with a replica that is caught up."):    func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
-	gauge("spur_shards_replicated", "Shards with all their replicas serving."):  func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
-	gauge("spur_repos", "Repositories."):                                        func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
-	gauge("spur_damaged_repos", "Repositories withheld for lost data."):         func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
-	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):     func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },
-	gauge("spur_content_bytes", "Unique content."):                              func(s *wire.ClusterStatus) float64 { return float64(s.ContentBytes) },
-	gauge("spur_index_bytes", "All that one replica of each shard stores."):     func(s *wire.ClusterStatus) float64 { return float64(s.IndexBytes) },
-	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."): func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },
-	gauge("spur_lagging_repos", "Repositories over 10 seconds behind."):         func(s *wire.ClusterStatus) float64 { return float64(s.Lag.GetRepos()) },
-	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):     func(s *wire.ClusterStatus) float64 { return searcher.Lag(s.Lag).MaxSeconds },
-	gauge("spur_stale_repos", "Mirrors that are overdue for a check."):          func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetStale().GetRepos()) },
-	gauge("spur_failing_syncs", "Syncs whose last report has a failure."):       func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetFailingSyncs()) },
+	gauge("spur_shards", "Shards in the cluster."):                                 func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Serving().Len()) },
+	gauge("spur_shards_serving", "Shards with a replica that is caught up."):       func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
+	gauge("spur_shards_replicated", "Shards with all their replicas serving."):     func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
+	gauge("spur_repos", "Repositories."):                                           func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
+	gauge("spur_damaged_repos", "Repositories withheld for lost data."):            func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
+	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):        func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },
+	gauge("spur_content_bytes", "Unique content."):                                 func(s *wire.ClusterStatus) float64 { return float64(s.ContentBytes) },
+	gauge("spur_index_bytes", "All that one replica of each shard stores."):        func(s *wire.ClusterStatus) float64 { return float64(s.IndexBytes) },
+	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."):    func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },
+	gauge("spur_lagging_repos", "Repositories over 10 seconds behind."):            func(s *wire.ClusterStatus) float64 { return float64(s.Lag.GetRepos()) },
+	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):        func(s *wire.ClusterStatus) float64 { return searcher.Lag(s.Lag).MaxSeconds },
+	gauge("spur_stale_repos", "Mirrors that are overdue for a check."):             func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetStale().GetRepos()) },
+	gauge("spur_failing_syncs", "Syncs whose last report has a failure."):          func(s *wire.ClusterStatus) float64 { return float64(s.Mirrors.GetFailingSyncs()) },
+	gauge("spur_permissions_lease_used", "The part of the lease that has passed."): leaseUsed,
 }
 
 func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name, help, nil, nil) }

@@ -86,7 +86,7 @@ func (s *Server) consent(c *call) error {
 		return c.answer(answer)
 	}
 	// The program would get this refusal too, but its user might never see it there.
-	if err := s.checkRoomForToken(c); err != nil {
+	if _, err := s.roomForTokens(c); err != nil {
 		return err
 	}
 	answer.URL = s.grants.Allow(*grant, c.who)
@@ -107,7 +107,8 @@ func (s *Server) redeemCode(c *call) error {
 	if !works {
 		return cmp.Or(err, code.Refusal)
 	}
-	if err := s.checkRoomForToken(c); err != nil {
+	room, err := s.roomForTokens(c)
+	if err != nil {
 		return err
 	}
 	prefix := tokenPrefix
@@ -115,7 +116,7 @@ func (s *Server) redeemCode(c *call) error {
 		prefix = auth.MCPTokenPrefix
 	}
 	token, row := newToken(prefix, grant.User, grantedTokenLife)
-	row.Label = grant.ClientName
+	row.Label, row.OwnLimit = grant.ClientName, room
 	c.trail.made(row)
 	if err := s.addOnce(c, code, row); err != nil {
 		return err

@@ -69,6 +69,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		api.PushHeader{}, api.PushLine{}, api.PushResponse{}, api.BlobList{}, api.RepoSettings{}, api.RepoPatch{}, api.RepoList{}, api.Team{},
 		api.CountRequest{}, api.CountResponse{}, api.TeamState{}, api.TeamPatch{}, api.Change{},
 		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.FormerNameList{}, api.Revocation{},
+		api.PassRequest{}, api.Pass{}, api.Permissions{},
 		api.SyncReport{}, api.SyncName{}, api.SyncList{}, api.SignInStart{}, api.ConsentRequest{}, api.Consent{}, api.OwnTokenRequest{}, api.SignInRequest{},
 		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.Shape{}, api.VerifyRequest{}, api.VerifyReport{}, api.FinishedUpgrade{},
 	} {

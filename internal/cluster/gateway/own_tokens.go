@@ -16,8 +16,6 @@ import (
 
 const (
 	ownTokenDays, maxOwnTokenDays = 30, 90
-	// maxOwnTokens bounds the rows that a user can make. Requests that overlap can each take the last place.
-	maxOwnTokens = 100
 	// listedOwnTokens is how many of a user's are enough to end their list.
 	listedOwnTokens = 1000
 )
@@ -57,12 +55,14 @@ func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more b
 	return tokens, true, nil
 }
 
-func (s *Server) checkRoomForToken(c *call) error {
+// roomForTokens returns how many tokens of their own making the caller may have beside the admin's for them, unless they have no room left.
+func (s *Server) roomForTokens(c *call) (ownLimit uint32, _ error) {
 	tokens, more, err := s.tokensOf(c, c.who.User)
-	if more || len(tokens) >= maxOwnTokens {
-		return api.Errorf(api.CodeTooLarge, "Revoke some on the page Tokens.", "a user may have at most %d tokens", maxOwnTokens)
+	if more || len(tokens) >= limits.OwnTokens {
+		return 0, state.ErrTooManyTokens()
 	}
-	return err
+	others := slices.DeleteFunc(tokens, func(token *wire.AddToken) bool { return token.OwnLimit > 0 })
+	return uint32(limits.OwnTokens - len(others)), err
 }
 
 func (s *Server) listOwnTokens(c *call) error {
@@ -88,11 +88,12 @@ func (s *Server) createOwnToken(c *call) error {
 	if days < 0 || days > maxOwnTokenDays {
 		return api.Errorf(api.CodeInvalidRequest, "Ask the admin for a token that lasts longer.", "days must be between 1 and %d", maxOwnTokenDays)
 	}
-	if err := s.checkRoomForToken(c); err != nil {
+	room, err := s.roomForTokens(c)
+	if err != nil {
 		return err
 	}
 	token, row := newToken(tokenPrefix, c.who.User, time.Duration(days)*24*time.Hour)
-	row.Label = req.Label
+	row.Label, row.OwnLimit = req.Label, room
 	c.trail.made(row)
 	return s.submit(c, addTokenCommand(row), api.Token{Token: token})
 }

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
@@ -64,9 +66,16 @@ func TestAUserHasOnlySoManyTokens(t *testing.T) {
 	tier.Integration(t)
 	c, _ := startWithProvider(t, auth.GitHub)
 	session := c.signInAtProvider()
-	for range maxOwnTokens {
+	c.token("host:17")
+	for range limits.OwnTokens - 2 {
 		c.ok("", "POST me/tokens", `{"label": "l"}`, session...)
 	}
+	var racers sync.WaitGroup
+	for range 20 {
+		racers.Go(func() { c.call("", "POST me/tokens", `{"label": "l"}`, session...) })
+	}
+	racers.Wait()
+	require.Len(t, as[api.TokenList](c, c.ok("", "GET me/tokens", "", session...)).Tokens, limits.OwnTokens)
 	c.refused(api.CodeTooLarge, "", "POST me/tokens", `{"label": "l"}`, session...)
 }
 

@@ -131,10 +131,10 @@ func (s *Server) endSession(c *call) error {
 	return err
 }
 
-// ownerOfSession counts a session as live if it works, or would if its user were back on the roster.
+// ownerOfSession counts a session as live if it works, or would if its user were back on the roster, and the lease renewed.
 func (s *Server) ownerOfSession(c *call, hash auth.TokenHash) (*wire.TokenOwner, error) {
 	who, err := s.auth.Confirm(c.r.Context(), auth.Principal{Role: auth.Unknown, Proof: auth.ByCookie, Token: hash})
-	if !api.HasCode(err, api.CodeUnauthenticated) {
+	if !api.HasCode(err, api.CodeUnauthenticated) && !api.HasCode(err, wire.CodeLeaseEnded) {
 		return &wire.TokenOwner{Live: err == nil, User: who.User}, err
 	}
 	ctx, cancel := c.briefly()

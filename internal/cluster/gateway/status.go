@@ -63,6 +63,7 @@ func (s *Server) status(c *call) error {
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
 		},
 	}
+	status.Lease = describeLease(now.Mirrors.GetLease())
 	status.Replicas = int(now.Cluster.GetReplicas())
 	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)

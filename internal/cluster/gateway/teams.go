@@ -65,7 +65,7 @@ func (s *Server) listTeams(c *call) error {
 func (s *Server) putTeam(c *call) error {
 	var team api.Team
 	name, err := c.teamName()
-	if err := cmp.Or(err, c.decode(&team), checkJoinable(name, team.Members)); err != nil {
+	if err := cmp.Or(err, c.decode(&team), checkJoinable(name, team.Members), checkAccounts(name, team.Members)); err != nil {
 		return err
 	}
 	members, err := nameSet(team.Members, "members", limits.TeamMembers, checkUser)
@@ -89,7 +89,7 @@ func (s *Server) putTeam(c *call) error {
 func (s *Server) patchTeam(c *call) error {
 	var patch api.TeamPatch
 	name, err := c.teamName()
-	if err := cmp.Or(err, c.decode(&patch), checkJoinable(name, patch.Add)); err != nil {
+	if err := cmp.Or(err, c.decode(&patch), checkJoinable(name, patch.Add), checkAccounts(name, patch.Add)); err != nil {
 		return err
 	}
 	change := &wire.ChangeTeam{Name: name}

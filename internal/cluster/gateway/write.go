@@ -24,9 +24,11 @@ func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 
 // writeAfter is write, with a step before each attempt. What that step reads of the command's target still holds when the command lands.
 func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (*wire.Result, error) {
-	if err := checkSize(command); err != nil {
+	pass, err := c.pass()
+	if err := cmp.Or(err, checkSize(command)); err != nil {
 		return nil, err
 	}
+	command.Pass = pass
 	ctx, cancel := c.briefly()
 	defer cancel()
 	if c.account.Writes() {

@@ -160,6 +160,8 @@ func (v *View) MembersMoved(cmd *wire.Command) int {
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetTeam:
 		return len(kind.SetTeam.Members) + min(int(v.teamRow(kind.SetTeam.Name).GetSize()), MembersAtOnce)
+	case *wire.Command_ResetPermissions:
+		return MembersAtOnce
 	case *wire.Command_ChangeTeam:
 		return len(kind.ChangeTeam.Add) + len(kind.ChangeTeam.Remove)
 	case *wire.Command_DraftTeam:

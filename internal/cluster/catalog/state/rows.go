@@ -37,6 +37,7 @@ const (
 	tablePastWord   = 'W'
 	tableToken      = 'k'
 	tableUserToken  = 'K'
+	tableOwnToken   = 'J'
 	tableExpiry     = 'x'
 	tablePush       = 's'
 	tableResult     = 'c'

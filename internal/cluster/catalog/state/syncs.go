@@ -109,7 +109,7 @@ func (v *View) ListSyncs(req *wire.ListSyncsRequest, at time.Time) *wire.ListSyn
 
 // Mirrors sums up all mirrors, for the status.
 func (v *View) Mirrors(at time.Time) *wire.MirrorStatus {
-	summary := &wire.MirrorStatus{Stale: v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible).stale(at)}
+	summary := &wire.MirrorStatus{Stale: v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible).stale(at), Lease: v.Lease(at)}
 	for _, status := range v.syncStatuses(at) {
 		report := status.Sync
 		// A sync that has ended without ever bringing a repository misleads no one.

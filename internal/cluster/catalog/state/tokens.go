@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,7 +23,36 @@ func tokenKeys(token *wire.AddToken) []key {
 	if isSession(token) {
 		keys = append(keys, sessionsOf(token.Parent).epoch(token.Epoch).raw(token.Hash))
 	}
+	if token.OwnLimit > 0 {
+		keys = append(keys, ownTokensOf(token.User).raw(token.Hash))
+	}
 	return keys
+}
+
+// ownTokensOf lists the tokens that a user has made, apart from their sessions, which may be a hundred times as many.
+func ownTokensOf(user string) key { return in(tableOwnToken).text(user) }
+
+// admitToken adds a token, unless its user has made too many. Only here can requests that overlap be counted.
+func (t *txn) admitToken(token *wire.AddToken) *api.Error {
+	if token.OwnLimit > 0 && t.countOwnTokens(token.User) >= token.OwnLimit {
+		return ErrTooManyTokens()
+	}
+	t.addToken(token)
+	return nil
+}
+
+func (t *txn) countOwnTokens(user string) (count uint32) {
+	for _, hash := range t.under(ownTokensOf(user)) {
+		if t.liveToken(hash, time.UnixMilli(t.batch.TimeMs)) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// ErrTooManyTokens refuses a user one more token of their own.
+func ErrTooManyTokens() *api.Error {
+	return api.Errorf(api.CodeTooLarge, "Revoke some on the page Tokens.", "a user may have at most %d tokens", limits.OwnTokens)
 }
 
 func (t *txn) addToken(token *wire.AddToken) {
@@ -116,10 +146,13 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	return resp
 }
 
-// liveToken returns nil for a token that is unknown, has expired, or was ended by a recovery.
+// liveToken returns nil for a token that is unknown, has expired, or was ended by a recovery or a reset of permissions.
 func (v *View) liveToken(hash []byte, at time.Time) *wire.AddToken {
 	token := &wire.AddToken{}
 	if !v.get(in(tableToken).raw(hash), token) || at.UnixMilli() >= token.ExpiresMs || token.Epoch < v.meta.TokensFrom {
+		return nil
+	}
+	if token.Epoch < v.meta.HostTokensFrom && isHostUser(token.User) {
 		return nil
 	}
 	return token
@@ -138,13 +171,13 @@ func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyR
 // identify says who presents the credentials.
 func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	if len(c.GetTokenHash()) == 0 {
-		return caller{admin: c.GetAdmin(), user: c.GetUser()}, v.checkAccount(c.GetUser())
+		return caller{admin: c.GetAdmin(), user: c.GetUser()}, v.checkAccount(c.GetUser(), c.GetIssuer(), at)
 	}
 	token := v.liveToken(c.TokenHash, at)
 	if token == nil {
 		return caller{}, ErrNoToken()
 	}
-	return caller{user: token.User, pushOwners: token.PushOwners}, v.checkAccount(token.User)
+	return caller{user: token.User, pushOwners: token.PushOwners}, v.checkAccount(token.User, c.Issuer, at)
 }
 
 // ErrNoToken refuses a token that isn't live.

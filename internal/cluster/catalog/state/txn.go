@@ -138,7 +138,7 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	if result.Overtaken {
 		return nil
 	}
-	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd)); err != nil {
+	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkHostID(cmd), t.checkPass(cmd)); err != nil {
 		return err
 	}
 	return t.command(cmd, result)
@@ -158,7 +158,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_DraftTeam:
 		return t.draftRoster(kind.DraftTeam)
 	case *wire.Command_AddToken:
-		t.addToken(kind.AddToken)
+		return t.admitToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
 		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
 	case *wire.Command_Accept:
@@ -179,6 +179,12 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.reportSync(kind.ReportSync)
 	case *wire.Command_RetireSync:
 		return t.retireSync(kind.RetireSync)
+	case *wire.Command_BeginPass:
+		return t.beginPass(kind.BeginPass, result)
+	case *wire.Command_FinishPass:
+		t.finishPass()
+	case *wire.Command_ResetPermissions:
+		return t.resetPermissions(result)
 	case *wire.Command_SetShape:
 		return t.setShape(kind.SetShape)
 	case *wire.Command_FinishUpgrade: // Its entry is in the new format.
