@@ -15,8 +15,14 @@ import (
 // index says which later blocks may hold a better line than the worst so far, and only those are read.
 // Where a pattern spans lines, only definitions count. If it may match the file, the collector itself keeps room for those.
 
-// lineBuffers are the part of a request's buffers that serves this.
+// lineBuffers are the part of a request's buffers that only its describer uses.
 type lineBuffers struct {
+	// matchers may find lines in blocks.
+	matchers  []*match.Matcher
+	blocks    []uint32
+	names     []match.Name
+	collector match.Collector
+
 	bestLines   rank.BestLines
 	lineNumbers []uint32
 	// scoredTerms are those that may match in the text being scored, longest first.
@@ -34,7 +40,7 @@ type lineBuffers struct {
 
 // lineChoice is the state of the choice for one file.
 type lineChoice struct {
-	*file
+	*describer
 	grammar symbols.Grammar
 	// after is the last line that has been scored.
 	after uint32
@@ -46,29 +52,29 @@ const siftedPerNanosecond = 8
 
 // keepBestLines replaces the lines that have been collected with the best of the file, if it has over maxLines.
 // resumed says that earlier pieces have given some. Each piece chooses again, and so chooses the same.
-func (f *file) keepBestLines(maxLines int, resumed bool, grammar symbols.Grammar) {
-	first := f.collector.Finish()
+func (d *describer) keepBestLines(maxLines int, resumed bool, grammar symbols.Grammar) {
+	first := d.collector.Finish()
 	isCut := resumed || first.Place != nil
 	if maxLines == 0 || !first.More && !resumed {
 		return
 	}
-	c := lineChoice{file: f, grammar: grammar}
-	knowsFirst := !isCut && (f.spansLines || !slices.ContainsFunc(first.Lines, isPartOfLine))
+	c := lineChoice{describer: d, grammar: grammar}
+	knowsFirst := !isCut && (d.spansLines || !slices.ContainsFunc(first.Lines, isPartOfLine))
 	if knowsFirst {
-		f.bestLines.Start(maxLines)
+		d.bestLines.Start(maxLines)
 		c.offerCollected(first.Lines)
 	} else {
-		f.bestLines.Start(maxLines + 1) // One more shows that there are too many.
+		d.bestLines.Start(maxLines + 1) // One more shows that there are too many.
 	}
 	c.offerLater()
-	if _, tooMany := f.bestLines.Worst(); !tooMany || f.err != nil {
+	if _, tooMany := d.bestLines.Worst(); !tooMany || d.err != nil {
 		return
 	}
 	if !knowsFirst {
-		f.bestLines.DropWorst()
+		d.bestLines.DropWorst()
 	}
-	f.lineNumbers = f.bestLines.AppendNumbers(f.lineNumbers[:0])
-	c.collectChosen(f.collector.Narrow(f.lineNumbers))
+	d.lineNumbers = d.bestLines.AppendNumbers(d.lineNumbers[:0])
+	c.collectChosen(d.collector.Narrow(d.lineNumbers))
 }
 
 // isPartOfLine reports a collected line whose text doesn't tell its score.
@@ -133,7 +139,7 @@ func (c *lineChoice) offerLater() {
 		return
 	}
 	for _, block := range c.blocks[from:] {
-		if c.mayImprove(block) && c.readToVerify(block) {
+		if c.mayImprove(block) && c.readToVerify(block, &c.uncharged) {
 			c.offerBlock(block)
 		}
 	}
@@ -195,7 +201,7 @@ func (c *lineChoice) termsToImprove(mayHavePhrase bool) int {
 func (c *lineChoice) offerSifted(firstLine uint32, need int, mayHavePhrase bool) {
 	c.matchersToSift = c.matchersToSift[:0]
 	for _, term := range c.scoredTerms {
-		c.matchersToSift = append(c.matchersToSift, c.matcher(term))
+		c.matchersToSift = append(c.matchersToSift, c.uncharged.matcher(term))
 	}
 	c.sifted = c.sieve.AppendLines(c.sifted[:0], c.text, c.matchersToSift, need)
 	clear(c.matchersToSift)
@@ -235,7 +241,7 @@ func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int, 
 				most = max(most, int(scores[line][rank.LineTerms]))
 			}
 		}
-		c.eachMatchByLine(c.matcher(term), text, func(own, start, end int) {
+		c.eachMatchByLine(c.uncharged.matcher(term), text, func(own, start, end int) {
 			if own != line {
 				finishLine()
 				line, class = own, rank.Other
@@ -257,11 +263,11 @@ func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int, 
 func (c *lineChoice) eachMatchByLine(m *match.Matcher, text []byte, visit func(line, start, end int)) {
 	at := lineCounter{text: text}
 	// An error is also in c.err.
-	steps, _ := m.Each(text, c.inText, func(start, end int) bool {
+	steps, _ := m.Each(text, c.uncharged.inText, func(start, end int) bool {
 		visit(at.lineOf(start), start, end)
 		return true
 	})
-	c.countSteps(steps)
+	c.uncharged.countSteps(steps)
 }
 
 // collectChosen collects some lines that come after those which the collector holds.

@@ -111,9 +111,8 @@ func (r *request) choosesFiles(e *query.Expr) bool {
 func (r *request) takeCensus() (c census) {
 	var sample sampledCensus
 	for _, shard := range r.shards {
-		r.reading = shard
 		for run := range shard.Stack {
-			r.sampleRun(run, &sample)
+			shard.guard(func() { shard.sampleRun(run, &sample) })
 		}
 	}
 	for _, part := range sample.byZeros[sample.zeros:] {
@@ -122,17 +121,17 @@ func (r *request) takeCensus() (c census) {
 	return c
 }
 
-// sampleRun adds one of the runs of the shard being read. Each of its tiers is in order of id.
-func (r *request) sampleRun(run int, sample *sampledCensus) {
-	in, newer := r.reading.Stack[run], r.reading.Stack[run+1:]
-	positions := r.inQualifiers(in)
-	for position := positions.Seek(0); position != segment.End && r.spend(costOfTest); position = positions.Seek(position) {
+// sampleRun adds one of the runs of the shard. Each of its tiers is in order of id.
+func (s *shardView) sampleRun(run int, sample *sampledCensus) {
+	in, newer := s.Stack[run], s.Stack[run+1:]
+	positions := s.inQualifiers(in)
+	for position := positions.Seek(0); position != segment.End && s.spend(costOfTest); position = positions.Seek(position) {
 		at := in.At(position)
 		if leadingZeros(at) < sample.zeros {
 			_, position = in.InTier(at.Tier())
 			continue
 		}
-		if r.inScope(at) && at.LiveUnder(newer, r.view.ContentEpoch) {
+		if s.inScope(at) && at.LiveUnder(newer, s.view.ContentEpoch) {
 			sample.add(at)
 		}
 		position++

@@ -22,8 +22,8 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 		return nil, errors.New("a count's rate must be above 0 and at most 1")
 	}
 	resp := new(wire.CountResponse)
-	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
-		c := counter{request: r, budget: cmp.Or(budget, noLimit), rate: req.Rate, audited: roaring.New(), tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(r.shards)}}
+	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
+		c := counter{job: j, budget: cmp.Or(budget, noLimit), rate: req.Rate, audited: roaring.New(), tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(j.shards)}}
 		if req.Rate < 1 {
 			c.sample = locations.NewSample(req.Rate)
 		}
@@ -38,7 +38,7 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 
 // counter is the state of one Count.
 type counter struct {
-	*request
+	*job
 	budget time.Duration
 	rate   float64
 	sample *locations.Sample // nil if every location counts
@@ -52,12 +52,11 @@ type counter struct {
 
 func (c *counter) serve(resp *wire.CountResponse) error {
 	for _, shard := range c.shards {
-		c.reading = shard
 		if !c.spend(costOfSeek) {
 			break
 		}
-		c.countShard()
-		if counts := c.tally.take(c.reading.Shard); counts != nil {
+		shard.guard(func() { c.countShard(shard) })
+		if counts := c.tally.take(shard.Shard); counts != nil {
 			resp.Counts = append(resp.Counts, counts)
 		}
 	}
@@ -86,29 +85,28 @@ func (c *counter) noteUnsearched(resp *wire.CountResponse) {
 
 // countShard starts from the query's candidates, or from the sample if that is smaller.
 // Either way each location has the same chance, so the choice doesn't show in the answer.
-func (c *counter) countShard() {
-	shard := []*shardView{c.reading}
+func (c *counter) countShard(shard *shardView) {
+	alone := []*shardView{shard}
 	c.audited.Clear()
 	switch {
 	case c.sample == nil:
-		c.eachByID(shard, c.countAll)
-	case c.rate*float64(c.reading.Stack.Len())*locationWeight < float64(c.newCoverer(c.reading).cover(c.Root).cost()):
-		c.countPicks()
+		c.eachByID(alone, c.countAll)
+	case c.rate*float64(shard.Stack.Len())*locationWeight < float64(shard.newCoverer().cover(c.Root).cost()):
+		c.countPicks(shard)
 	default:
-		c.eachByID(shard, c.countPicksOfBlob)
+		c.eachByID(alone, c.countPicksOfBlob)
 	}
 }
 
-// countAll counts every location of the request's file.
+// countAll counts every location of the job's file.
 func (c *counter) countAll() (stop bool) {
 	f := &c.file
-	if _, ok := f.candidateTier(); !ok {
+	if _, ok := c.ranker.bestCandidate(); !ok {
 		return false
 	}
 	c.startBlob()
-	f.audit(c.budget)
-	f.audience, f.exact = reader, true
-	f.spans.Each(c.view.ContentEpoch, f, c.add)
+	c.auditor.audit(c.budget)
+	f.spans.Each(c.view.ContentEpoch, f.matchingFor(reader, true), c.add)
 	c.finishBlob()
 	return false
 }
@@ -124,14 +122,14 @@ func (c *counter) countPicksOfBlob() (stop bool) {
 	return false
 }
 
-func (c *counter) countPicks() {
+func (c *counter) countPicks(shard *shardView) {
 	started := false
-	for at := range c.sample.OfStack(c.reading.Stack, c.view.ContentEpoch) {
+	for at := range c.sample.OfStack(shard.Stack, c.view.ContentEpoch) {
 		if !started || at.Blob() != c.file.id {
 			if started {
 				c.finishBlob()
 			}
-			c.file.start(at.Blob(), found{})
+			c.file.start(shard, at.Blob(), found{})
 			c.startBlob()
 			started = true
 		}
@@ -144,18 +142,17 @@ func (c *counter) countPicks() {
 	}
 }
 
-// countPick counts a location of the request's file if it matches, and reports whether to go on.
+// countPick counts a location of the job's file if it matches, and reports whether to go on.
 func (c *counter) countPick(at locations.Ref) bool {
 	f := &c.file
-	f.audience, f.exact = reader, false
-	if f.Test(at) != locations.Accept || f.probe() && f.Test(at) != locations.Accept {
+	byIndex := f.matchingFor(reader, false)
+	if byIndex.Test(at) != locations.Accept || f.probe() && byIndex.Test(at) != locations.Accept {
 		return c.err == nil
 	}
-	if c.audited.CheckedAdd(c.reading.Stack.Number(f.spans)) {
-		f.audit(c.budget)
+	if c.audited.CheckedAdd(f.Stack.Number(f.spans)) {
+		c.auditor.audit(c.budget)
 	}
-	f.audience, f.exact = reader, true
-	if f.Test(at) == locations.Accept {
+	if f.matchingFor(reader, true).Test(at) == locations.Accept {
 		c.add(at)
 	}
 	return c.err == nil
@@ -183,7 +180,7 @@ func (c *counter) add(at locations.Ref) {
 	}
 	if c.err == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {
 		// Locations come in no fixed order, so the charge must not say how many there had been.
-		c.err = errBudget
+		c.stop(errBudget)
 		c.blob.files, c.blob.groups = max(0, min(c.blob.mostFiles, int(cost.Allowance/c.perFile()))), 0
 	}
 }

@@ -45,16 +45,16 @@ func (f *file) symbolKnown(term int, at locations.Ref) query.Tri {
 }
 
 // verifySymbol settles a symbol: term for a location's language.
-func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
+func (f *file) verifySymbol(term int, at locations.Ref, on *account) query.Tri {
 	if known := f.symbolKnown(term, at); known != query.Maybe {
 		return known
 	}
 	grammar := grammarAt(at)
 	holds := f.readBy(segment.GrammarsOf(grammar)) && slices.ContainsFunc(f.termBlocks(term), func(block uint32) bool {
-		return f.blockDefines(term, grammar, block)
+		return f.blockDefines(term, grammar, block, on)
 	})
 	if holds && f.Terms[term].Qualified != nil {
-		f.findOwned(term, grammar)
+		f.findOwned(term, grammar, on)
 	}
 	if f.err != nil {
 		return query.Maybe
@@ -68,15 +68,15 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 
 // blockDefines reports whether a block has a definition that a symbol: term matches. An audit pays for the block only
 // if the grammar finds some definition in it. The index may offer it for those of another, which only a private copy has.
-func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32) bool {
+func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32, on *account) bool {
 	f.read(block)
 	if f.definesAnyBy(grammar) {
-		f.countVerified()
+		on.countVerified(f.text)
 	} else {
 		f.spend(len(f.text))
 	}
 	return f.err != nil || slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
-		return d.Grammar == grammar && f.symbolMatches(term, d)
+		return d.Grammar == grammar && f.symbolMatches(term, d, on)
 	})
 }
 
@@ -85,32 +85,27 @@ func (f *file) definesAnyBy(grammar symbols.Grammar) bool {
 	return slices.ContainsFunc(f.definitions, func(d segment.Definition) bool { return d.Grammar == grammar })
 }
 
-func (f *file) symbolMatches(term int, d segment.Definition) bool {
-	if !f.spend(costOfTest) {
-		return false
-	}
-	matched, steps, err := f.matcher(term).MatchYield(f.text[d.Start:d.End], f.inText)
-	f.countSteps(steps)
-	return matched && err == nil
+func (f *file) symbolMatches(term int, d segment.Definition, on *account) bool {
+	return f.spend(costOfTest) && on.matches(on.matcher(term), f.text[d.Start:d.End])
 }
 
 // bestDefinition returns rank.Other if the file has none of a class of definitions. It leaves out the qualified terms.
-func (f *file) bestDefinition(grammar symbols.Grammar) rank.Class {
-	best := &f.definitionOf[grammar]
+func (k *ranker) bestDefinition(grammar symbols.Grammar) rank.Class {
+	best := &k.definitionOf[grammar]
 	if best.known {
 		return best.class
 	}
 	*best = bestDefinition{known: true, class: rank.Other}
-	if len(f.qualifiedTerms) == len(f.lineTerms) || !f.readBy(segment.GrammarsOf(grammar)) {
+	if len(k.qualifiedTerms) == len(k.lineTerms) || !k.readBy(segment.GrammarsOf(grammar)) {
 		return best.class
 	}
-	for _, class := range f.classes {
+	for _, class := range k.classes {
 		if class.Basis() != rank.ByDefinition {
 			continue
 		}
 		// A block that was read for a better class may have shown this one already.
 		if best.class > class {
-			best.class = min(best.class, f.bestInBlocksOf(class, grammar))
+			best.class = min(best.class, k.bestInBlocksOf(class, grammar))
 		}
 		if best.class <= class {
 			break
@@ -120,18 +115,18 @@ func (f *file) bestDefinition(grammar symbols.Grammar) rank.Class {
 }
 
 // bestInBlocksOf reads the blocks that the lists of a class admit, until one has a definition of it.
-func (f *file) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.Class {
+func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.Class {
 	var blocks []uint32
-	for _, term := range f.termsOf[class] {
-		blocks = append(blocks, f.nameBlocks(term, class)...)
+	for _, term := range k.termsOf[class] {
+		blocks = append(blocks, k.nameBlocks(term, class)...)
 	}
 	slices.Sort(blocks)
 	best := rank.Other
 	for _, block := range slices.Compact(blocks) {
-		if best <= class || !f.readToVerify(block) {
+		if best <= class || !k.readToVerify(block, &k.uncharged) {
 			break
 		}
-		for _, own := range f.classifyDefinitions(grammar, true) {
+		for _, own := range k.classifyDefinitions(grammar, true) {
 			best = min(best, own)
 		}
 	}
@@ -180,7 +175,7 @@ func (f *file) classOfDefinition(term, i int) rank.Class {
 
 func (f *file) classifyBySymbol(term int, grammar symbols.Grammar) {
 	for i, d := range f.definitions {
-		if d.Grammar == grammar && f.symbolMatches(term, d) {
+		if d.Grammar == grammar && f.symbolMatches(term, d, &f.uncharged) {
 			f.definitionClasses[i] = min(f.definitionClasses[i], f.classOfDefinition(term, i))
 		}
 	}

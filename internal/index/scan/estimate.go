@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
-
-	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
@@ -32,14 +30,14 @@ type audits struct {
 // The file in which the scan stopped may be huge, so it counts only once. least is for a refusal. It takes
 // no DFA's states to be built again, and doesn't let the sample's costliest file stand for others.
 func (s *search) remaining(reached key) (likely, least time.Duration) {
-	oneOff := s.oneOffWork()
+	oneOff := s.auditor.account.oneOffWork()
 	rate, leastRate := 1.0, 1.0
 	if s.audits.expected > 0 {
 		rate = float64(s.charged()) / float64(s.audits.expected)
 		leastRate = float64(max(0, s.charged()-oneOff)) / float64(s.audits.expected)
 	}
 	rest := s.sampleRest(reached)
-	sure := max(0, rest.work-float64(s.oneOffWork()-oneOff))
+	sure := max(0, rest.work-float64(s.auditor.account.oneOffWork()-oneOff))
 	once := 0.0
 	if rest.files >= manySampled {
 		once = min(sure, rest.costliest)
@@ -50,16 +48,6 @@ func (s *search) remaining(reached key) (likely, least time.Duration) {
 }
 
 func bounded(ns float64) time.Duration { return time.Duration(min(ns, math.MaxInt64/4)) }
-
-// oneOffWork is the part of the audits' charge that further files may not repeat.
-func (s *search) oneOffWork() (work time.Duration) {
-	for _, m := range s.auditMatchers {
-		if m != nil {
-			work += time.Duration(m.OneOffSteps()) * cost.MatchStep
-		}
-	}
-	return work
-}
 
 // restSample is the candidates in a share of all ids.
 type restSample struct {
@@ -74,19 +62,19 @@ func (s *search) sampleRest(reached key) restSample {
 	matching, limit := 0, s.charged()+sampledWork
 	f := &s.file
 	s.eachByID(s.shards, func() (stop bool) {
-		tier, ok := f.candidateTier()
+		hit, ok := s.ranker.bestCandidate()
 		if !ok || f.id == reached.id {
 			return false
 		}
 		due := key{id: f.id}
 		if !s.unranked {
-			due.rank = f.dueRank(tier, f.rankFrom(0, tier, false))
+			due.rank = s.ranker.dueRank(hit, s.ranker.rankFrom(0, hit, false))
 		}
 		before := s.charged()
-		mayMatch := f.auditQualifiers(limit)
+		mayMatch := s.auditor.auditQualifiers(limit)
 		work := s.charged() - before
 		if mayMatch && f.err == nil {
-			work += f.expectedWork()
+			work += s.auditor.expectedWork()
 			matching++
 		}
 		if ahead := float64(work) * (shareBefore(s.to, due.rank) - shareBefore(reached, due.rank)); ahead > 0 {

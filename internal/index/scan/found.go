@@ -16,9 +16,9 @@ type found struct {
 }
 
 // start turns to a blob. Where its content is may not be known yet.
-func (f *file) start(id blob.ID, at found) {
-	f.id, f.found = id, at
-	f.spans = f.reading.Stack.Find(id, f.spans)
+func (f *file) start(shard *shardView, id blob.ID, at found) {
+	f.shardView, f.id, f.found = shard, id, at
+	f.spans = f.Stack.Find(id, f.spans)
 	f.forgetContent()
 }
 
@@ -61,9 +61,9 @@ func (f *file) locate() bool {
 	if f.cursors != nil {
 		return true
 	}
-	index, doc, ok := f.reading.Find(f.id)
+	index, doc, ok := f.Find(f.id)
 	if !ok {
-		f.err = NoContent(f.id)
+		f.fail(f.blame(NoContent(f.id)))
 		return false
 	}
 	f.useDoc(index, doc)
@@ -84,7 +84,7 @@ func (f *file) readBy(grammar segment.Grammars) bool {
 	if f.cursors.segment.Info(f.doc).Grammars.Covers(grammar) {
 		return true
 	}
-	for i, c := range f.reading.Contents {
+	for i, c := range f.Contents {
 		if doc, ok := c.Find(f.id); ok && c.Info(doc).Grammars.Covers(grammar) {
 			f.useDoc(i, doc)
 			return true

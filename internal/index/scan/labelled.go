@@ -99,21 +99,21 @@ func (l *labeller) finish(horizon uint64) publicLabels {
 	return all
 }
 
-// labelledDocs returns the docs that the query's languages and extensions allow, in one of the contents of the shard being read.
-func (r *request) labelledDocs(index int) segment.Within {
-	if len(r.labels) == 0 {
+// labelledDocs returns the docs that the query's languages and extensions allow, in one of the contents of the shard.
+func (s *shardView) labelledDocs(index int) segment.Within {
+	if len(s.labels) == 0 {
 		return nil
 	}
-	in := &r.reading.Sights.contents[index]
-	within := make(segment.Within, len(r.labels))
-	for i, choices := range r.labels {
-		others := r.ownDocsLabelled(in, choices)
+	in := &s.Sights.contents[index]
+	within := make(segment.Within, len(s.labels))
+	for i, choices := range s.labels {
+		others := s.ownDocsLabelled(in, choices)
 		for _, label := range choices {
 			public := in.labelled.of(label)
 			within[i] = append(within[i], public.docs)
-			others = slices.AppendSeq(others, public.endings.At(r.view.ContentEpoch))
+			others = slices.AppendSeq(others, public.endings.At(s.view.ContentEpoch))
 		}
-		r.spend(len(others) * costOfTest)
+		s.spend(len(others) * costOfTest)
 		within[i] = append(within[i], in.segment.SetOf(others))
 	}
 	return within
@@ -121,13 +121,13 @@ func (r *request) labelledDocs(index int) segment.Within {
 
 // ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's sight.
 // It finds them all even if the request must stop, since a scan trusts its streams after that.
-func (r *request) ownDocsLabelled(in *contentSights, labels []locations.Label) (docs []uint32) {
+func (s *shardView) ownDocsLabelled(in *contentSights, labels []locations.Label) (docs []uint32) {
 	const costOfDoc = 2
 	for run := range in.private {
-		private, sight := &in.private[run], r.reading.runSights[run]
+		private, sight := &in.private[run], s.runSights[run]
 		lists := private.lists
-		if r.reading.ownLists != nil {
-			lists = r.reading.ownLists[run]
+		if s.ownLists != nil {
+			lists = s.ownLists[run]
 		}
 		for first, end := range private.rangesOf(lists) {
 			for i := first; i < end; i++ {
@@ -136,7 +136,7 @@ func (r *request) ownDocsLabelled(in *contentSights, labels []locations.Label) (
 					docs = append(docs, private.docs[i].Extent.Doc())
 				}
 			}
-			r.spend(int(end-first) * len(labels) * costOfDoc)
+			s.spend(int(end-first) * len(labels) * costOfDoc)
 		}
 	}
 	return docs

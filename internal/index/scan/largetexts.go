@@ -191,9 +191,9 @@ func (f *file) readLarge(block uint32) bool {
 }
 
 // returnLarge gives back the shared text, if the request has one.
-func (r *request) returnLarge() {
-	if r.large != nil {
-		largeTexts.release(r.large)
-		r.large, r.text, r.definitions = nil, nil, nil
+func (f *file) returnLarge() {
+	if f.large != nil {
+		largeTexts.release(f.large)
+		f.large, f.text, f.definitions = nil, nil, nil
 	}
 }

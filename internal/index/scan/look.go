@@ -23,10 +23,9 @@ func (r *request) look() {
 	spendLimit := r.spendLimit
 	r.spendLimit = 0
 	for _, s := range r.shards {
-		r.reading = s
 		s.runSights, s.contentSights = r.runSightLists.Make(len(s.Stack)), r.contentSightLists.Make(len(s.Contents))
 		if !r.run.Ranker.Admin && r.err == nil {
-			r.lookAt(s)
+			s.guard(s.lookAt)
 		}
 		var seen int64
 		for i, in := range s.Contents {
@@ -37,26 +36,26 @@ func (r *request) look() {
 	if spendLimit > 0 {
 		r.spendLimit = spendLimit + time.Duration(r.work.IndexNs)
 	}
-	r.reading, r.blind = nil, r.err != nil
+	r.blind = r.err != nil
 }
 
-func (r *request) lookAt(s *shardView) {
-	runSights, contentSights := r.runSightArena.Make(len(s.Stack)), r.contentSightArena.Make(len(s.Contents))
-	ownLists := r.listArena.Make(len(s.Stack))
+func (s *shardView) lookAt() {
+	runSights, contentSights := s.runSightArena.Make(len(s.Stack)), s.contentSightArena.Make(len(s.Contents))
+	ownLists := s.listArena.Make(len(s.Stack))
 	s.ownLists = ownLists
 	for i := range s.Contents {
-		contentSights[i] = r.publicSightOf(&s.Sights.contents[i])
+		contentSights[i] = s.publicSightOf(&s.Sights.contents[i])
 	}
 	for i, run := range s.Stack {
 		lives := s.Sights.lives[i]
-		ownLists[i] = r.ownListsAmong(lives.Lists())
-		runSights[i] = lives.SightAt(run, r.view.ContentEpoch, ownLists[i], &r.scratch, r.scratch.Spend)
+		ownLists[i] = s.ownListsAmong(lives.Lists())
+		runSights[i] = lives.SightAt(run, s.view.ContentEpoch, ownLists[i], &s.scratch, s.scratch.Spend)
 	}
-	r.withhold(runSights)
+	s.withhold(runSights)
 	for i, run := range s.Stack {
 		sight, lists := &runSights[i], ownLists[i]
 		for j := range contentSights {
-			r.addOwnDocs(&contentSights[j], &s.Sights.contents[j].private[i], lists, sight)
+			s.addOwnDocs(&contentSights[j], &s.Sights.contents[j].private[i], lists, sight)
 		}
 		if sight.Estimate() < int(run.Positions()) {
 			s.runSights[i] = sight
@@ -90,16 +89,16 @@ func (r *request) ownListsAmong(lists *roaring.Bitmap) locations.List {
 	return roaring.And(own, lists).ToArray()
 }
 
-// withhold takes the view's withheld repositories out of the sights of the runs of the shard being read, before the caller's own docs are found.
+// withhold takes the view's withheld repositories out of the sights of the runs of the shard, before the caller's own docs are found.
 // One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
-func (r *request) withhold(sights []locations.Sight) {
-	for _, repo := range r.view.Withheld {
-		if own := r.run.Ranker.Lists; own == nil || !own.Contains(r.reading.Table.Word(repo, r.view.ContentEpoch).List()) {
+func (s *shardView) withhold(sights []locations.Sight) {
+	for _, repo := range s.view.Withheld {
+		if own := s.run.Ranker.Lists; own == nil || !own.Contains(s.Table.Word(repo, s.view.ContentEpoch).List()) {
 			continue
 		}
-		for i, run := range r.reading.Stack {
+		for i, run := range s.Stack {
 			for _, position := range run.With(locations.ByRepo, repo) {
-				if !r.spend(costOfTest) {
+				if !s.spend(costOfTest) {
 					return
 				}
 				if sights[i].Has(position) {
@@ -123,36 +122,36 @@ func (r *request) addOwnDocs(sight *segment.Sight, private *privateDocs, lists l
 	}
 }
 
-// sightOf takes a run of the shard being read.
-func (r *request) sightOf(in *locations.Run) *locations.Sight {
-	return r.reading.runSights[slices.Index(r.reading.Stack, in)]
+// sightOf takes a run of the shard.
+func (s *shardView) sightOf(in *locations.Run) *locations.Sight {
+	return s.runSights[slices.Index(s.Stack, in)]
 }
 
-// seen returns the positions in the caller's sight of a run of the shard being read.
-func (r *request) seen(in *locations.Run) segment.Iterator { return in.Seen(r.sightOf(in)) }
+// seen returns the positions in the caller's sight of a run of the shard.
+func (s *shardView) seen(in *locations.Run) segment.Iterator { return in.Seen(s.sightOf(in)) }
 
 // seenOf returns what is in sight of one of a run's own lists. It narrows each only once, whatever the query.
-func (r *request) seenOf(in *locations.Run, list locations.List) segment.Iterator {
-	sight := r.sightOf(in)
+func (s *shardView) seenOf(in *locations.Run, list locations.List) segment.Iterator {
+	sight := s.sightOf(in)
 	if sight == nil || len(list) == 0 {
-		return r.iteratorOf(list)
+		return s.iteratorOf(list)
 	}
-	seen, ok := r.seenLists[&list[0]]
+	seen, ok := s.seenLists[&list[0]]
 	if !ok {
-		if r.seenLists == nil {
-			r.seenLists = map[*uint32]locations.SeenList{}
+		if s.seenLists == nil {
+			s.seenLists = map[*uint32]locations.SeenList{}
 		}
 		seen = in.Narrow(sight, list)
-		r.seenLists[&list[0]] = seen
+		s.seenLists[&list[0]] = seen
 	}
 	if seen.Estimate() == 0 {
 		return segment.Empty
 	}
-	own := r.seenListArena.New()
+	own := s.seenListArena.New()
 	*own = seen
 	return own
 }
 
-func (r *request) seenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
-	return in.WithPath(r.sightOf(in), q, &r.scratch)
+func (s *shardView) seenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
+	return in.WithPath(s.sightOf(in), q, &s.scratch)
 }

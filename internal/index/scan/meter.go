@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
-	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -32,9 +31,9 @@ var (
 // meter counts a request's work, and knows when that must stop.
 type meter struct {
 	work *wire.Work
-	// auditing means that the count methods charge, until the charge is over chargeLimit. Otherwise they spend.
-	auditing    bool
-	chargeLimit time.Duration
+	// err is why the work must stop. As with a context, loops that can't return it leave early, and their callers
+	// check it before they trust what they got. Only this file sets it.
+	err error
 	// deadline is zero for none.
 	deadline time.Time
 	// spendLimit, unless it is zero, is the work that may be spent. Passing it is like passing the deadline.
@@ -46,9 +45,19 @@ type meter struct {
 
 func (m *meter) charged() time.Duration { return cost.Charged(m.work) }
 
+// stop ends the work for a reason, unless that is nil or the work has ended.
+func (m *meter) stop(reason error) {
+	if m.err == nil {
+		m.err = reason
+	}
+}
+
+// fail ends the work for good, even if it had only stoppedEarly.
+func (m *meter) fail(err error) { m.err = err }
+
 // stoppedEarly reports whether the budget or the deadline has ended the work.
-func (r *request) stoppedEarly() bool {
-	return errors.Is(r.err, errBudget) || errors.Is(r.err, errLate)
+func (m *meter) stoppedEarly() bool {
+	return errors.Is(m.err, errBudget) || errors.Is(m.err, errLate)
 }
 
 // resume lets a request that has stoppedEarly do a little more.
@@ -63,49 +72,21 @@ func (r *request) spend(ns int) bool {
 	return r.tick(time.Duration(ns))
 }
 
-// count adds so many things of one price to a counter of the request's work, or else spends as much.
-func (r *request) count(counter *uint64, things int, price time.Duration) {
-	if !r.auditing {
-		r.spend(things * int(price))
-		return
-	}
-	*counter += uint64(things)
-	if r.err == nil && r.charged() > r.chargeLimit {
-		r.err = errBudget
-	}
-	r.tick(time.Duration(things) * price)
-}
-
-// countTest counts the query's evaluation on a location.
-func (r *request) countTest() { r.count(&r.work.Tests, len(r.Terms), cost.Test) }
-
-// countSteps counts a matcher's steps on a path or a text.
-func (r *request) countSteps(steps int) { r.count(&r.work.MatchSteps, steps, cost.MatchStep) }
-
-// countVerified counts the text buffer, read to find out whether or how a file matches.
-func (r *request) countVerified() { r.count(&r.work.VerifiedBytes, len(r.text), cost.TextByte) }
-
 // chargeCandidate counts a hit, or a file whose audit was charged.
 func (r *request) chargeCandidate() {
 	r.work.Candidates++
 	r.tick(cost.Candidate)
 }
 
-// chargeShown counts the text buffer, which has lines that a hit shows.
-func (r *request) chargeShown() {
-	r.work.ShownBytes += uint64(len(r.text))
-	r.tick(time.Duration(len(r.text)) * cost.TextByte)
+// chargeShown counts a text that has lines which a hit shows.
+func (r *request) chargeShown(text []byte) {
+	r.work.ShownBytes += uint64(len(text))
+	r.tick(time.Duration(len(text)) * cost.TextByte)
 }
 
 // chargeAnswer counts a file of the response.
 func (r *request) chargeAnswer(file *wire.File) {
 	r.work.AnswerBytes += uint64(file.SizeVT())
-}
-
-// yieldInText is called by matchers inside a huge text.
-func (r *request) yieldInText() error {
-	r.countSteps(match.StepsPerYield)
-	return r.err
 }
 
 // tick pauses if enough has been done since the last pause, and reports whether to go on.

@@ -9,46 +9,53 @@ import (
 // countOversized counts, by shard, the locations in scope that are too large to be searched whole.
 // For a symbol: term, those with more definitions than are indexed are too.
 func (r *request) countOversized() (counts map[uint32]uint32) {
-	add := func(locations.Ref) {
+	for _, shard := range r.shards {
+		var count uint32
+		shard.guard(func() { count = shard.oversizedInScope() })
+		if count == 0 {
+			continue
+		}
 		if counts == nil {
 			counts = map[uint32]uint32{}
 		}
-		counts[r.reading.Shard]++
-	}
-	oversized := func(in *locations.Run) []uint32 { return in.With(locations.IsOversized, 0) }
-	for _, shard := range r.shards {
-		r.reading = shard
-		for at := range shard.Stack.LiveIn(r.view.ContentEpoch, oversized) {
-			if !r.spend(costOfSeek) {
-				return counts
-			}
-			if r.inScope(at) {
-				add(at)
-			}
-		}
-		if r.hasSymbol {
-			r.eachCrowded(add)
-		}
+		counts[shard.Shard] = count
 	}
 	return counts
 }
 
-// eachCrowded visits the locations in scope, of the shard being read, whose language finds more definitions than are indexed.
-func (r *request) eachCrowded(visit func(locations.Ref)) {
+func (s *shardView) oversizedInScope() (count uint32) {
+	oversized := func(in *locations.Run) []uint32 { return in.With(locations.IsOversized, 0) }
+	for at := range s.Stack.LiveIn(s.view.ContentEpoch, oversized) {
+		if !s.spend(costOfSeek) {
+			return count
+		}
+		if s.inScope(at) {
+			count++
+		}
+	}
+	if s.hasSymbol {
+		count += s.crowdedInScope()
+	}
+	return count
+}
+
+// crowdedInScope counts the locations in scope whose language finds more definitions than are indexed.
+func (s *shardView) crowdedInScope() (count uint32) {
 	seen := map[blob.ID]bool{}
-	for _, in := range r.reading.Contents {
+	for _, in := range s.Contents {
 		for _, doc := range in.MayBeCrowded() {
 			id := in.Key(doc).ID
 			if !seen[id] {
 				seen[id] = true
-				r.reading.Stack.Find(id, nil).Each(r.view.ContentEpoch, crowdedFilter{request: r}, visit)
+				s.Stack.Find(id, nil).Each(s.view.ContentEpoch, crowdedFilter{s}, func(locations.Ref) { count++ })
 			}
 		}
 	}
+	return count
 }
 
-// crowdedFilter is the locations.Filter of eachCrowded.
-type crowdedFilter struct{ *request }
+// crowdedFilter is the locations.Filter of crowdedInScope.
+type crowdedFilter struct{ *shardView }
 
 // Narrow implements locations.Filter.
 func (f crowdedFilter) Narrow(rest locations.Remainder) segment.Iterator { return f.seen(rest.Run) }
@@ -61,7 +68,7 @@ func (f crowdedFilter) Test(at locations.Ref) locations.Verdict {
 	if !f.inScope(at) {
 		return locations.Reject
 	}
-	for _, in := range f.reading.Contents {
+	for _, in := range f.Contents {
 		if doc, ok := in.Find(at.Blob()); ok && in.CrowdedFor(doc)&segment.GrammarsOf(grammarAt(at)) != 0 {
 			return locations.Accept
 		}

@@ -24,29 +24,25 @@ func (f *file) phraseBlocks() []uint32 {
 }
 
 // hasPhrase reports whether the file does, or if not exact, whether it may.
-func (f *file) hasPhrase(exact bool) bool {
-	if f.phrase != query.Maybe || !f.locate() {
-		return f.phrase == query.Yes
+func (k *ranker) hasPhrase(exact bool) bool {
+	if k.phrase != query.Maybe || !k.locate() {
+		return k.phrase == query.Yes
 	}
-	blocks := f.phraseBlocks()
+	blocks := k.phraseBlocks()
 	if !exact {
 		return len(blocks) > 0
 	}
-	found := slices.ContainsFunc(blocks, func(block uint32) bool { return f.readToVerify(block) && f.bufferHasPhrase() })
-	if f.err != nil {
+	found := slices.ContainsFunc(blocks, func(block uint32) bool {
+		return k.readToVerify(block, &k.uncharged) && k.uncharged.matches(k.phraseMatcher(), k.text)
+	})
+	if k.err != nil {
 		return false
 	}
-	f.phrase = tri(found)
+	k.phrase = tri(found)
 	if found {
-		for _, term := range f.ranking.InPhrase {
-			f.truth[term] = query.Yes
+		for _, term := range k.ranking.InPhrase {
+			k.truth[term] = query.Yes
 		}
 	}
 	return found
-}
-
-func (f *file) bufferHasPhrase() bool {
-	found, steps, err := f.phraseMatcher().MatchYield(f.text, f.inText)
-	f.countSteps(steps)
-	return found && err == nil
 }

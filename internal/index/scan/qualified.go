@@ -49,7 +49,7 @@ func (r *request) fitOf(typed string, among func(is func([]byte) bool) bool) fit
 }
 
 // findOwned reads the whole text, for a grammar by which the file defines the term's name.
-func (f *file) findOwned(term int, grammar symbols.Grammar) {
+func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 	f.read(wholeText)
 	if !f.spend(len(f.text) * costOfOwners) {
 		return
@@ -60,7 +60,7 @@ func (f *file) findOwned(term int, grammar symbols.Grammar) {
 		if d.Grammar != grammar {
 			continue
 		}
-		if f.symbolMatches(term, d) {
+		if f.symbolMatches(term, d, on) {
 			named = append(named, len(all))
 		}
 		all = append(all, d.Definition)
@@ -123,11 +123,11 @@ func (f *file) hasOwned(term int, at locations.Ref) (found bool) {
 }
 
 // classOfOwned returns the best class that the qualified terms give a location.
-func (f *file) classOfOwned(at locations.Ref) rank.Class {
+func (k *ranker) classOfOwned(at locations.Ref) rank.Class {
 	best := rank.Other
-	for _, term := range f.qualifiedTerms {
-		f.verifySymbol(term, at)
-		f.eachOwned(term, at, func(_ uint32, class rank.Class) { best = min(best, class) })
+	for _, term := range k.qualifiedTerms {
+		k.verifySymbol(term, at, &k.uncharged)
+		k.eachOwned(term, at, func(_ uint32, class rank.Class) { best = min(best, class) })
 	}
 	return best
 }
@@ -140,7 +140,7 @@ func (f *file) chooseOwnedLines(at locations.Ref) {
 }
 
 func (f *file) ownedLinesAt(term int, at locations.Ref) (lines []uint32) {
-	f.verifySymbol(term, at)
+	f.verifySymbol(term, at, &f.uncharged)
 	f.eachOwned(term, at, func(line uint32, _ rank.Class) { lines = append(lines, line) })
 	return lines
 }
@@ -153,7 +153,7 @@ func (f *file) wantOwned(term int, grammar symbols.Grammar) {
 	}
 	line, counted := f.firstLineRead(), 0
 	for i, d := range f.definitions {
-		if d.Grammar != grammar || !f.symbolMatches(term, d) {
+		if d.Grammar != grammar || !f.symbolMatches(term, d, &f.uncharged) {
 			continue
 		}
 		line, counted = line+linesIn(f.text[counted:d.Start]), d.Start

@@ -4,16 +4,17 @@ import (
 	"container/heap"
 
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // scan visits the candidates of some shards in the order of lower bounds on their keys.
 // Every blob enters at or before its true key. Whoever visits it may queue it again for a later one.
 type scan struct {
-	*request
+	*job
 	window
 	queue queue
+	// visited is the last key at which there was a candidate. Several entries may have the same.
+	visited key
 	// passes are the classes that have lists to go through.
 	passes []rank.Class
 	// waiting counts the shards that have a pass still to begin.
@@ -29,11 +30,11 @@ type scan struct {
 }
 
 // newScan returns a scan that is likely to stop after so many hits.
-func (r *request) newScan(w window, hits int) scan {
+func (j *job) newScan(w window, hits int) scan {
 	// Most of so few would be read for the page anyway. The shards share a first page, and a late one would take a pass for each partition.
-	s := scan{request: r, window: w, passes: r.classes, few: 16 + 2*min(hits, 100)}
+	s := scan{job: j, window: w, passes: j.classes, few: 16 + 2*min(hits, 100)}
 	if w.from == (key{}) {
-		s.few = max(3, s.few/max(1, len(r.shards)))
+		s.few = max(3, s.few/max(1, len(j.shards)))
 	}
 	if w.unranked {
 		s.passes = s.passes[len(s.passes)-1:]
@@ -47,45 +48,46 @@ func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
 	s.space = streamSpaces.Get().(*streamSpace)
 	defer s.space.release()
 	for _, shard := range shards {
-		s.reading = shard
 		if s.from.before(s.to) && s.spend(costOfSeek) {
-			s.addShard()
+			shard.guard(func() { s.addShard(shard) })
 		}
 	}
 	if s.err != nil {
 		return s.from
 	}
-	visited := beyond
+	s.visited = beyond
 	for len(s.queue) > 0 {
-		e := s.queue[0]
-		s.reading = e.shard
-		if !s.spend(costOfSeek) {
-			return e.key
+		e, stop := s.queue[0], false
+		if s.spend(costOfSeek) {
+			e.shard.guard(func() { stop = s.takeFirst(visit) })
 		}
-		switch {
-		case e.expand != nil:
-			heap.Pop(&s.queue)
-			e.expand()
-			if s.err != nil {
-				return e.key
-			}
-			continue
-		case e.key != visited && (e.stream == nil || e.stream.candidate):
-			visited = e.key
-			blocksRead := s.blocksRead
-			if visit(e) || s.err != nil {
-				return e.key
-			}
-			if e.stream != nil {
-				s.readAhead(e.stream, s.blocksRead > blocksRead)
-			}
-		}
-		s.advanceFirst()
-		if s.err != nil {
+		if stop || s.err != nil {
 			return e.key
 		}
 	}
 	return s.to
+}
+
+// takeFirst deals with the queue's first entry, and reports whether visit said to stop.
+func (s *scan) takeFirst(visit func(entry) (stop bool)) (stop bool) {
+	e := s.queue[0]
+	if e.expand != nil {
+		heap.Pop(&s.queue)
+		e.expand()
+		return false
+	}
+	if e.key != s.visited && (e.stream == nil || e.stream.candidate) {
+		s.visited = e.key
+		blocksRead := s.file.blocksRead
+		if visit(e) || s.err != nil {
+			return true
+		}
+		if e.stream != nil {
+			s.readAhead(e.stream, s.file.blocksRead > blocksRead)
+		}
+	}
+	s.advanceFirst()
+	return false
 }
 
 // advanceFirst moves the first entry on. Whatever was queued meanwhile is after it.
@@ -98,17 +100,17 @@ func (s *scan) advanceFirst() {
 	}
 }
 
-// turnTo starts the request's file on an entry's blob.
+// turnTo starts the job's file on an entry's blob.
 func (s *scan) turnTo(e entry) {
 	if e.stream != nil {
 		e.found = e.stream.found()
 	}
-	s.file.start(e.key.id, e.found)
+	s.file.start(e.shard, e.key.id, e.found)
 }
 
-// eachByID starts the request's file on a superset of the candidates, in order of id, and calls visit for each.
-func (r *request) eachByID(shards []*shardView, visit func() (stop bool)) {
-	s := r.newScan(newWindow(nil, nil, true), 0)
+// eachByID starts the job's file on a superset of the candidates, in order of id, and calls visit for each.
+func (j *job) eachByID(shards []*shardView, visit func() (stop bool)) {
+	s := j.newScan(newWindow(nil, nil, true), 0)
 	s.each(shards, func(e entry) bool {
 		s.turnTo(e)
 		return visit()
@@ -120,7 +122,7 @@ func (s *scan) place(b bounds, ok bool) {
 	at := ranks
 	if ok {
 		at = b.lowest
-		s.enqueue(entry{key: key{at, s.file.id}, found: s.file.found, bounds: b, bounded: true})
+		s.enqueue(entry{shard: s.file.shardView, key: key{at, s.file.id}, found: s.file.found, bounds: b, bounded: true})
 	}
 	if s.waiting == 0 {
 		return
@@ -142,36 +144,25 @@ type bounds struct {
 
 // boundsFrom returns the file's bounds in a scan that is at a rank. It reads no content.
 func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
-	f := &s.file
-	tier, ok := f.candidateTier()
+	k := &s.ranker
+	hit, ok := k.bestCandidate()
 	if !ok || s.unranked {
 		return bounds{lowest: least}, ok
 	}
-	best := f.rankFrom(0, tier, false)
-	b = bounds{lowest: best, due: f.dueRank(tier, best)}
+	best := k.rankFrom(0, hit, false)
+	b = bounds{lowest: best, due: k.dueRank(hit, best)}
 	b.mayBeEarlier = best < b.due
 	// This spares a late page the reading of files that earlier pages held.
 	first := least.class()
-	if f.worstTier() < least.tier() {
+	if k.worstTier() < least.tier() {
 		first++
 	}
 	if first > rank.Other {
 		return b, false
 	}
 	if first > best.class() {
-		b.lowest = f.rankFrom(first, tier, false)
+		b.lowest = k.rankFrom(first, hit, false)
 	}
 	b.lowest = max(b.lowest, least)
 	return b, s.err == nil
-}
-
-// worstTier returns the worst at which any of the file's locations may rank.
-func (f *file) worstTier() uint8 {
-	tiers := f.spans.Tiers()
-	worst := tiers.Worst()
-	if private := tiers & locations.Private; private != 0 && len(f.view.Opening) > 0 {
-		bestOfRole, _ := locations.BestOfRole(private.Worst())
-		worst = max(worst, bestOfRole+locations.Standings-1)
-	}
-	return worst
 }

@@ -23,9 +23,9 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 	if req.Brief {
 		run.spendLimit = cost.Brief(len(shards))
 	}
-	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
-		r.room = roomFor(req.InlineBytes)
-		s := search{scan: r.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
+	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
+		j.describer.room = roomFor(req.InlineBytes)
+		s := search{scan: j.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
 		s.budget, s.settled = time.Duration(req.BudgetUs)*time.Microsecond, s.from
 		return s.serve()
 	})
@@ -103,8 +103,8 @@ func (s *search) visit(e entry) (full bool) {
 	}
 	budgetIsUsed := s.budgetIsUsed()
 	hit := s.consider(e)
-	if hit && budgetIsUsed && s.err == nil {
-		s.err = errBudget
+	if hit && budgetIsUsed {
+		s.stop(errBudget)
 	}
 	if hit && s.err == nil {
 		full = s.addHit(e.key)
@@ -144,19 +144,19 @@ func (s *search) consider(e entry) bool {
 		return false
 	}
 	s.settled = e.key
-	if at.class() == rank.Phrase && !s.file.hasPhrase(true) {
+	if at.class() == rank.Phrase && !s.ranker.hasPhrase(true) {
 		// The page may well be full before its other classes, so nothing more of it is read now.
 		s.place(s.boundsFrom(RankOf(rank.Phrase+1, 0)))
 		return false
 	}
 	own, ok = s.judge(at, b)
 	if !ok {
-		s.enqueue(entry{key: key{b.due, id}, found: s.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
+		s.enqueue(entry{shard: e.shard, key: key{b.due, id}, found: s.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
 		return false
 	}
 	s.remember(id, at, own)
 	if own > at && own != ranks {
-		s.enqueue(entry{key: key{own, id}, found: s.file.found})
+		s.enqueue(entry{shard: e.shard, key: key{own, id}, found: s.file.found})
 	}
 	return own == at
 }
@@ -185,7 +185,7 @@ func (s *search) judge(at Rank, b bounds) (own Rank, ok bool) {
 // audit is charged within the budget. Work on an interrupted file is lost, so the budget interrupts
 // a file only if that file alone has cost the whole budget. A scan that was resumed always finishes the file.
 func (s *search) audit() {
-	f, before := &s.file, s.charged()
+	a, before := &s.auditor, s.charged()
 	limit := before + s.budget
 	switch {
 	case s.budgetIsUsed():
@@ -193,12 +193,12 @@ func (s *search) audit() {
 	case s.budget == 0 || s.req.FurtherUs > 0:
 		limit = noLimit
 	}
-	f.probe()
-	mayMatch := f.auditQualifiers(limit)
+	a.probe()
+	mayMatch := a.auditQualifiers(limit)
 	forQualifiers, forText, verified := s.charged()-before, time.Duration(0), s.work.VerifiedBytes
 	if mayMatch {
-		forText = f.expectedWork()
-		f.auditText()
+		forText = a.expectedWork()
+		a.auditText()
 	}
 	if s.err != nil {
 		s.audits.interrupted, s.audits.interruptedWhole = s.charged()-before, forQualifiers+forText
@@ -219,10 +219,10 @@ func (s *search) remember(id blob.ID, at, own Rank) {
 
 // exactRank returns the file's rank, or ranks if it is no hit or the request must stop.
 func (s *search) exactRank() Rank {
-	tier, ok := s.file.hitTier(true)
+	hit, ok := s.ranker.bestHit(true)
 	own := Rank(0)
 	if ok && !s.unranked {
-		own = s.file.rankFrom(0, tier, true)
+		own = s.ranker.rankFrom(0, hit, true)
 	}
 	if !ok || s.err != nil {
 		return ranks
@@ -235,8 +235,8 @@ func (s *search) exactRank() Rank {
 func (s *search) addHit(at key) (full bool) {
 	hit := &wire.Hit{}
 	s.chargeCandidate()
-	if len(s.resp.Hits) < int(s.req.Inline) && s.room > 0 {
-		hit.File = s.file.describe(nil, s.req.Detail)
+	if len(s.resp.Hits) < int(s.req.Inline) && s.describer.room > 0 {
+		hit.File = s.describer.describe(nil, s.req.Detail)
 	}
 	if s.err != nil {
 		return false
@@ -244,7 +244,7 @@ func (s *search) addHit(at key) (full bool) {
 	hit.Key = encodeKey(at)
 	s.resp.Hits = append(s.resp.Hits, hit)
 	// An export wants every file, so its round ends with its room.
-	if len(s.resp.Hits) == int(s.req.Limit) || s.unranked && s.room <= 0 {
+	if len(s.resp.Hits) == int(s.req.Limit) || s.unranked && s.describer.room <= 0 {
 		s.resp.Covered = hit.Key
 	}
 	return s.resp.Covered != nil

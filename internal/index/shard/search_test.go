@@ -206,3 +206,24 @@ func TestAPageStopsEarlyAmongFilesThatWereOncePrivate(t *testing.T) {
 	}
 	require.Less(t, walked(4000), 2*walked(500))
 }
+
+func TestAPageStopsEarlyAmongFilesThatOthersHavePrivateCopiesOf(t *testing.T) {
+	walked := func(files int, merged bool) uint64 {
+		w := newWorld(t, 1)
+		w.setWord(1, access.Private(1))
+		w.setWord(3, access.Private(3))
+		w.push(1, numbered(files, "alpha"))
+		w.push(3, numbered(3, "alpha"))
+		w.settle(w.shards[0])
+		w.push(2, numbered(files, "alpha"))
+		if merged {
+			w.settle(w.shards[0])
+		}
+		w.check(all(w.now("alpha")), member(3))
+		req := all(w.now("alpha"))
+		req.Limit = 10
+		return w.search(req, member(3)).Work.IndexNs
+	}
+	require.Less(t, walked(2000, true), 2*walked(300, true))
+	require.Less(t, walked(2000, false), 2*walked(300, false))
+}

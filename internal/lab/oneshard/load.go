@@ -45,7 +45,9 @@ func (h Host) loadSource(ctx context.Context, cluster *load.Cluster, source Repo
 		return err
 	}
 	byRepo := map[string][]hostedFile{}
-	if err := deal(ctx, source, func(f hostedFile) { byRepo[f.repo] = append(byRepo[f.repo], f) }); err != nil {
+	collect := func(f hostedFile) { byRepo[f.repo] = append(byRepo[f.repo], f) }
+	err = deal(ctx, source, collect)
+	if err != nil {
 		return err
 	}
 	public := byRepo[source.Name]

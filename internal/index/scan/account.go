@@ -1,0 +1,88 @@
+package scan
+
+import (
+	"time"
+
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/search/match"
+)
+
+// account is where the work of verifying goes. Whoever asks for that work names one: an audit its own, which
+// charges, and all others the request's uncharged one, which spends.
+type account struct {
+	request *request
+	charges bool
+	// limit is the request's charge past which one that charges stops it.
+	limit time.Duration
+	// matchers are by term. An audit is charged for the states of a DFA that it builds, so other work must not build them first.
+	matchers []*match.Matcher
+	// inText is yieldInText, bound once.
+	inText func() error
+}
+
+func (a *account) open(r *request, charges bool) {
+	*a = account{request: r, charges: charges, inText: a.yieldInText}
+}
+
+// matcher returns a term's.
+func (a *account) matcher(term int) *match.Matcher {
+	shared := a.request.patterns[term].matcher()
+	if !a.charges {
+		return shared
+	}
+	if a.matchers == nil {
+		a.matchers = make([]*match.Matcher, len(a.request.Terms))
+	}
+	if a.matchers[term] == nil {
+		a.matchers[term] = shared.Anew()
+	}
+	return a.matchers[term]
+}
+
+// count adds so many things of one price to a counter of the request's work, or else spends as much.
+func (a *account) count(counter *uint64, things int, price time.Duration) {
+	r := a.request
+	if !a.charges {
+		r.spend(things * int(price))
+		return
+	}
+	*counter += uint64(things)
+	if r.charged() > a.limit {
+		r.stop(errBudget)
+	}
+	r.tick(time.Duration(things) * price)
+}
+
+// countTest counts the query's evaluation on a location.
+func (a *account) countTest() { a.count(&a.request.work.Tests, len(a.request.Terms), cost.Test) }
+
+// countSteps counts a matcher's steps on a path or a text.
+func (a *account) countSteps(steps int) { a.count(&a.request.work.MatchSteps, steps, cost.MatchStep) }
+
+// countVerified counts a text that was read to find out whether or how a file matches.
+func (a *account) countVerified(text []byte) {
+	a.count(&a.request.work.VerifiedBytes, len(text), cost.TextByte)
+}
+
+// matches runs a matcher over a text. It finds nothing if the request must stop.
+func (a *account) matches(m *match.Matcher, text []byte) bool {
+	found, steps, err := m.MatchYield(text, a.inText)
+	a.countSteps(steps)
+	return found && err == nil
+}
+
+// yieldInText is called by matchers inside a huge text.
+func (a *account) yieldInText() error {
+	a.countSteps(match.StepsPerYield)
+	return a.request.err
+}
+
+// oneOffWork is the part of its charges that further files may not repeat.
+func (a *account) oneOffWork() (work time.Duration) {
+	for _, m := range a.matchers {
+		if m != nil {
+			work += time.Duration(m.OneOffSteps()) * cost.MatchStep
+		}
+	}
+	return work
+}

@@ -1,0 +1,100 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/paths"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// name returns the id that a repo: or org: term names, or 0.
+func (r *request) name(term int) uint32 {
+	if term < len(r.view.Names) {
+		return r.view.Names[term]
+	}
+	return 0
+}
+
+// holdsAt tests a term on a location alone. For a Text term that is its path.
+func (r *request) holdsAt(term int, at locations.Ref) bool {
+	holds, _ := r.testAt(term, at, &r.uncharged)
+	return holds
+}
+
+// testAt is holdsAt with an account's matchers. It leaves the steps on the path for its caller to count.
+func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, steps int) {
+	switch t := &r.Terms[term]; t.Kind {
+	case query.Text, query.Path:
+		path := at.Path()
+		holds, steps = on.matcher(term).MatchPathSteps(path)
+		return holds, max(steps, len(path))
+	case query.Repo:
+		return at.Repo() == r.name(term), 0
+	case query.Org:
+		return at.Owner() == r.name(term) && at.Owner() != 0, 0
+	case query.Language:
+		return slices.Contains(r.dialects[term], at.Language()), 0
+	case query.Content, query.Symbol:
+		return false, 0
+	default:
+		return at.Is(propertyOf[t.Kind]), 0
+	}
+}
+
+// mayHoldAt is holdsAt for a weak path: term, without its matcher.
+func (r *request) mayHoldAt(term int, at locations.Ref) query.Tri {
+	r.pathLine = paths.AppendLine(r.pathLine[:0], at.Path())
+	r.foldedPath = planner.Fold(r.foldedPath[:0], r.pathLine)
+	if r.patterns[term].weakPath.HoldsIn(r.foldedPath) {
+		return query.Maybe
+	}
+	return query.No
+}
+
+// propertyOf gives what each is: term asks of a location.
+var propertyOf = [...]locations.Kind{
+	query.Vendored: locations.IsVendored, query.Generated: locations.IsGenerated, query.Test: locations.IsTest,
+	query.Fork: locations.IsFork, query.Archived: locations.IsArchived,
+	query.Binary: locations.IsBinary, query.BinarySource: locations.IsBinarySource,
+	query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly, query.LFSPointer: locations.IsLFSPointer,
+}
+
+// positions returns a superset of a run's positions in sight for which holdsAt is true.
+func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
+	switch t := &s.Terms[term]; t.Kind {
+	case query.Text, query.Path:
+		return s.withPath(term, in)
+	case query.Repo:
+		return s.seenOf(in, in.With(locations.ByRepo, s.name(term)))
+	case query.Org:
+		return s.seenOf(in, in.With(locations.ByOwner, s.name(term)))
+	case query.Language:
+		return s.withLanguages(in, s.dialects[term])
+	case query.Content, query.Symbol:
+		return segment.Empty
+	default:
+		return s.seenOf(in, in.With(propertyOf[t.Kind], 0))
+	}
+}
+
+func (r *request) iteratorOf(list locations.List) segment.Iterator {
+	if len(list) == 0 {
+		return segment.Empty
+	}
+	own := r.listArena.New()
+	*own = list
+	return own
+}
+
+func (s *shardView) withLanguages(in *locations.Run, names []string) segment.Iterator {
+	lists := s.iterators.Make(len(names))[:0]
+	for _, name := range names {
+		if list := s.seenOf(in, in.WithLanguage(name)); list.Estimate() > 0 {
+			lists = append(lists, list)
+		}
+	}
+	return segment.Or(lists...)
+}
