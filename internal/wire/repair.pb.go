@@ -471,8 +471,10 @@ func (x *LentBlob) GetRawSize() uint32 {
 type RecentQueriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// As in View.
+	// As in View, for an entry that the replica must have applied.
 	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	Epoch   uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash    uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
 	// How many to choose, at random.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -519,6 +521,20 @@ func (x *RecentQueriesRequest) GetShard() uint32 {
 func (x *RecentQueriesRequest) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *RecentQueriesRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecentQueriesRequest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
 	}
 	return 0
 }
@@ -606,10 +622,12 @@ const file_repair_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x14\n" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x19\n" +
-	"\braw_size\x18\x04 \x01(\rR\arawSize\"\\\n" +
+	"\braw_size\x18\x04 \x01(\rR\arawSize\"\x86\x01\n" +
 	"\x14RecentQueriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"1\n" +
 	"\x15RecentQueriesResponse\x12\x18\n" +
 	"\aqueries\x18\x01 \x03(\tR\aqueries2\xad\x02\n" +

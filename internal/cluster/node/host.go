@@ -76,7 +76,7 @@ func (h *host) run() {
 	for {
 		kept, err := folder.prepare()
 		if err == nil {
-			err = h.runReplica(kept)
+			err = h.runReplica(kept, folder.isNew)
 			folder.note(err)
 		}
 		if h.ctx.Err() != nil {
@@ -87,8 +87,8 @@ func (h *host) run() {
 	}
 }
 
-// runReplica returns why the replica couldn't be opened, or was retired.
-func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
+// runReplica returns why the replica couldn't be opened, or was retired. isNew says that its folder was just downloaded.
+func (h *host) runReplica(kept *wire.GetCheckpointsResponse, isNew bool) error {
 	engine, err := shard.Open(h.dir, h.feed.table)
 	if err != nil {
 		return err
@@ -106,6 +106,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	if kept.Renewal != nil || kept.SplitWaits {
 		r.askToRenew()
 	}
+	r.cold.Store(isNew && r.queriesToWarm() > 0)
 	h.open.Store(r)
 	defer h.open.Store(nil)
 	return r.run()

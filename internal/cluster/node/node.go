@@ -91,6 +91,8 @@ type Node struct {
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
 	probe    sched.Probe
+	recent   recentQueries
+	speed    speedometer
 }
 
 // New returns a node that answers for no shard until Run has loaded it.

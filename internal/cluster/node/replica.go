@@ -36,6 +36,8 @@ type replica struct {
 	// proved is set once the folder's last entry is known to be the log's. Until then the
 	// replica neither answers, reports nor checkpoints.
 	proved atomic.Bool
+	// cold is set while it is being warmed, and neither answers nor reports: see warm.go.
+	cold atomic.Bool
 	// moved fires when a step is queued or applied. Most steps bring a replica nothing and aren't queued, so
 	// its own goroutines sleep on the next two: queued fires for a step that is, and changed when the engine may have something to merge.
 	moved, queued, changed wait.Signal
@@ -85,7 +87,7 @@ func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.applySteps, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
+	for _, task := range []func(){r.applySteps, r.warmUp, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}
 	for range mergers {

@@ -73,10 +73,11 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		n.awaitSettled(ctx)
 		changed := n.progress.Next()
 		report := n.emptyReport()
+		report.ChargedUs, report.BusyUs = n.speed.read()
 		report.FreeBytes = diskFree(n.Dir)
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
-			if r := h.provedReplica(); r != nil {
+			if r := h.provedReplica(); r != nil && !r.cold.Load() {
 				report.Replicas = append(report.Replicas, r.report())
 			} else if h.unrestorable.Load() {
 				report.Unrestorable = append(report.Unrestorable, h.number)

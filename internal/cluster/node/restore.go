@@ -27,6 +27,8 @@ type restorer struct {
 	*host
 	// unfit is why the folder's last replica was retired, until the folder is mended or replaced.
 	unfit error
+	// isNew says that the last call of prepare has downloaded the folder.
+	isNew bool
 	// failures counts the times that the folder was found damaged.
 	failures int
 	// strandedSince is when every checkpoint was first found damaged, or zero.
@@ -54,6 +56,7 @@ func (r *restorer) note(reason error) {
 
 // prepare returns nil once the folder may be opened.
 func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
+	r.isNew = false
 	kept, err := r.checkpoints(r.ctx)
 	if err != nil {
 		return nil, err
@@ -157,6 +160,7 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 	defer lane.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
 	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, prepare)
+	r.isNew = err == nil
 	if len(bad) == 0 {
 		return err
 	}

@@ -114,6 +114,8 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 	if err != nil {
 		return nil, err
 	}
+	n.recent.note(req.View)
+	n.speed.add(scans)
 	resp := &wire.Scans{List: scans}
 	for _, scan := range scans {
 		resp.Answered = append(resp.Answered, scan.Answered...)

@@ -24,7 +24,7 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 	asked := time.Now()
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
-			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch, asked) && h.feed.table.Has(epoch, hash) {
+			if r := h.provedReplica(); r != nil && r.isOpenTo(ctx) && r.reach(ctx, epoch, asked) && h.feed.table.Has(epoch, hash) {
 				replicas = append(replicas, r)
 			}
 		}
