@@ -82,6 +82,8 @@ type Status struct {
 	ReindexBytes int64 `json:"reindex_bytes"`
 	// Replicas is how many each shard is to have.
 	Replicas int `json:"replicas"`
+	// Zones is empty if no shard process has one.
+	Zones []Zone `json:"zones,omitempty"`
 	// Outage means that over half of the machines are down. Their replicas aren't rebuilt unless they are drained.
 	Outage bool `json:"outage"`
 	// Format is the cluster's. Upgrade is nil unless some process knows a later one.
@@ -145,7 +147,7 @@ type ShardStatus struct {
 	Replicated int `json:"replicated"`
 	// Merging counts those with background work to do.
 	Merging int `json:"merging"`
-	// WithoutRoom counts those that lack a replica which no machine has the free space to build.
+	// WithoutRoom counts those that lack a replica which no machine has the free space to build, or none in a zone that may have it.
 	WithoutRoom int `json:"without_room"`
 }
 
@@ -156,6 +158,9 @@ type Machine struct {
 	Address  string `json:"address"`
 	Up       bool   `json:"up"`
 	Draining bool   `json:"draining"`
+	Zone     string `json:"zone,omitempty"`
+	// Weight is what its part of the load is in proportion to.
+	Weight float64 `json:"weight"`
 	// Version is empty if it has been down since this catalog began to lead.
 	Version string `json:"version"`
 	// Shards counts the replicas placed on it, and Serving those that are caught up.

@@ -500,6 +500,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Shape"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/cluster/weights:
+    post:
+      operationId: weigh
+      summary: Give quicker machines more of the shards, by how they have lately searched
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/WeighRequest"}}}
+      responses:
+        "200":
+          description: Replicas now move towards these weights.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Weights"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/machines/{name}/drain:
     post:
       operationId: drain
@@ -1153,6 +1166,7 @@ components:
       properties:
         version: {type: string, description: That of the gateway that answered.}
         shards: {$ref: "#/components/schemas/ShardStatus"}
+        zones: {type: array, items: {$ref: "#/components/schemas/Zone"}, description: Absent if no shard process has one.}
         repos: {type: integer}
         blobs:
           type: integer
@@ -1217,7 +1231,7 @@ components:
         serving: {type: integer}
         replicated: {type: integer}
         merging: {type: integer}
-        without_room: {type: integer, description: Shards that lack a replica which no machine has the free space to build.}
+        without_room: {type: integer, description: Shards that lack a replica which no machine has the free space to build or none in a zone that may have it.}
     Machine:
       type: object
       description: A shard process.
@@ -1228,8 +1242,34 @@ components:
         version: {type: string, description: Empty if it has been down since this catalog began to lead.}
         up: {type: boolean}
         draining: {type: boolean}
+        zone: {type: string}
+        weight: {type: number, description: What its part of the load is in proportion to.}
         shards: {type: integer}
         serving: {type: integer}
+    Zone:
+      type: object
+      properties:
+        name: {type: string, description: Empty for the shard processes that were given none.}
+        processes: {type: integer}
+        up: {type: integer}
+        serves_alone: {type: integer, description: The shards that would be missing without the zone.}
+    WeighRequest:
+      type: object
+      properties:
+        dry_run: {type: boolean, description: Change nothing.}
+        reset: {type: boolean, description: Forget all measurements.}
+    Weights:
+      type: object
+      required: [machines]
+      properties: {machines: {type: array, items: {$ref: "#/components/schemas/MachineWeight"}}}
+    MachineWeight:
+      type: object
+      properties:
+        machine: {type: string}
+        cores: {type: number}
+        speed: {type: number, description: "How quickly its cores search, where the median machine's are 1. It is 0 if that isn't known."}
+        weight: {type: number, description: "The one that it was given, or else its cores at their speed."}
+        given: {type: boolean}
     SlowQuery:
       type: object
       description: One of the slowest searches of the last 15 minutes on the gateway that answered.

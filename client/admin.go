@@ -117,6 +117,11 @@ func (c *Client) Resize(ctx context.Context, shape api.Shape) error {
 	return do[api.Shape](ctx, c, request{method: http.MethodPatch, path: "cluster", once: true}, shape)
 }
 
+// Weigh has the cluster give quicker machines more of the shards, and returns their weights.
+func (c *Client) Weigh(ctx context.Context, req api.WeighRequest) (*api.Weights, error) {
+	return call[api.Weights](ctx, c, request{method: http.MethodPost, path: "cluster/weights", once: true}, req)
+}
+
 // FinishUpgrade turns on a new release's formats. It fails while some process runs the old release.
 func (c *Client) FinishUpgrade(ctx context.Context) (*api.FinishedUpgrade, error) {
 	return call[api.FinishedUpgrade](ctx, c, request{method: http.MethodPost, path: "upgrade/finish"}, nil)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -53,6 +54,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
 	table.row("replicas", fmt.Sprintf("%d of each shard", s.Replicas))
+	for _, zone := range s.Zones {
+		table.row("zone", describeZone(zone))
+	}
 	if s.Outage {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}
@@ -99,7 +103,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 	}
 	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s", s.Version, s.Log.LeaderVersion))
 	table.row()
-	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING", "ADDRESS", "VERSION")
+	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING", "ADDRESS", "VERSION", "ZONE", "WEIGHT")
 	for _, m := range s.Machines {
 		state := "up"
 		if !m.Up {
@@ -108,7 +112,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 		if m.Draining {
 			state += ", draining"
 		}
-		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, m.Version)
+		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, cmp.Or(m.Version, "-"), cmp.Or(m.Zone, "-"), fmt.Sprint(m.Weight))
 	}
 	return table.flush()
 }

@@ -62,6 +62,11 @@ type family struct {
 	// The addresses of the whole cluster's etcd members and catalogs.
 	etcd, catalogs addresses
 
+	// zones are dealt to each role's children in turn. There may be none.
+	zones []string
+	// weight is that of all the shard processes together, or zero.
+	weight float64
+
 	children []supervisor.Child
 }
 
@@ -87,6 +92,7 @@ func (f *family) addCatalog(name string, at endpoint, s shape) {
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String()}
 	args = append(args, "--cores", fmt.Sprint(float64(runtime.GOMAXPROCS(0))/float64(siblings)))
+	args = append(args, "--zone", f.nextZone("shard"), "--weight", fmt.Sprint(f.weight/float64(siblings)))
 	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))
 }
@@ -104,7 +110,7 @@ func (f *family) passListener(socket *os.File) {
 }
 
 func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
-	child.Addr, child.Metrics = at.advertise, at.metrics
+	child.Addr, child.Metrics, child.Zone = at.advertise, at.metrics, f.nextZone(child.Role)
 	child.Env = append(child.Env, f.environment()...)
 	child.Args = []string{f.program, child.Role, "--supervised", "--secret-file", f.secretFile,
 		"--listen", at.listen, "--advertise", at.advertise, "--metrics-listen", at.metrics, "--debug-token-file", f.debugTokenFile}
@@ -113,6 +119,20 @@ func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
 	}
 	child.Args = slices.Concat(child.Args, slices.Concat(args...), f.pass(passedToAll))
 	f.children = append(f.children, child)
+}
+
+// nextZone returns the zone of a role's next child, or "".
+func (f *family) nextZone(role string) string {
+	if len(f.zones) == 0 {
+		return ""
+	}
+	earlier := 0
+	for _, child := range f.children {
+		if child.Role == role {
+			earlier++
+		}
+	}
+	return f.zones[earlier%len(f.zones)]
 }
 
 func (f *family) pass(names []string) (args []string) {

@@ -27,6 +27,7 @@ type machine struct {
 	ownEtcd                                 etcdFlags
 	gateway                                 bool
 	shardProcesses                          int
+	place                                   placeFlags
 }
 
 func machineCommand() *cobra.Command {
@@ -51,6 +52,7 @@ func machineCommand() *cobra.Command {
 	flags.IntVar(&m.Shards, "shards", 0, "number of shards, fixed when the cluster begins; a catalog needs it")
 	flags.IntVar(&m.Replicas, "replicas", 2, "copies of each shard when the cluster begins; spur resize changes it")
 	flags.IntVar(&m.Nodes, "min-nodes", 2, "shard processes to wait for before shards are first placed")
+	m.place.add(flags)
 	addSecretFlag(cmd, &m.secretFile)
 	m.add(cmd, "")
 	m.ownEtcd.add(flags)
@@ -105,12 +107,17 @@ func (m *machine) validate() error {
 	switch {
 	case m.shardProcesses < 0 || m.shardProcesses > maxProcesses:
 		return fmt.Errorf("--shard-processes must be from 0 to %d", maxProcesses)
+	case m.shardProcesses == 0 && m.place.weight != 0:
+		return errors.New("--weight has no effect with --shard-processes 0")
 	case !slices.Contains([]int{0, 1, 3}, len(m.etcdHosts)):
 		return errors.New("--etcd-hosts must list 1 or 3 hosts")
 	case runsCatalog && (len(m.etcdHosts) == 0) == (len(m.ownEtcd.addrs) == 0):
 		return errors.New("give either --etcd-hosts, or --etcd for an existing etcd")
 	case m.gateway && m.tokenFile == "":
 		return errors.New("--gateway needs --admin-token-file")
+	}
+	if err := m.place.validate(); err != nil {
+		return err
 	}
 	if m.gateway {
 		if _, err := secret.Token(m.tokenFile); err != nil {
@@ -124,6 +131,7 @@ func (m *machine) validate() error {
 }
 
 func (m *machine) plan(f *family) {
+	f.zones, f.weight = []string{m.place.zone}, m.place.weight
 	f.etcd = slices.Concat(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort))
 	f.catalogs = withPort(m.catalogHosts, catalogPort)
 	if slices.Contains(m.etcdHosts, m.host) {

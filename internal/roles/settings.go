@@ -30,6 +30,7 @@ type settings struct {
 	EtcdMembers int `json:"etcd_members"`
 	Catalogs    int `json:"catalogs"`
 	Gateways    int `json:"gateways"`
+	Zones       int `json:"zones,omitempty"`
 	// Store is empty for the folder's own.
 	Store       string         `json:"store"`
 	S3Endpoints []string       `json:"s3_endpoints,omitempty"`
@@ -50,6 +51,7 @@ func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
 	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
+	flags.IntVar(&s.Zones, "zones", 0, "number of zones to spread each role's processes over, to try the loss of one")
 }
 
 // defaultSettings returns those of a run with no flags.
@@ -107,6 +109,7 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "etcd-members", &s.EtcdMembers, last.EtcdMembers)
 	inherit(flags, "catalogs", &s.Catalogs, last.Catalogs)
 	inherit(flags, "gateways", &s.Gateways, last.Gateways)
+	inherit(flags, "zones", &s.Zones, last.Zones)
 	inherit(flags, "store", &s.Store, last.Store)
 	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
 	inherit(flags, "s3-region", &s.S3Region, last.S3Region)
@@ -142,6 +145,8 @@ func (s *settings) validate() error {
 		return errors.New("--etcd-members must be 1 or 3")
 	case s.Catalogs < 1 || s.Gateways < 1:
 		return errors.New("--catalogs and --gateways must be at least 1")
+	case s.Zones < 0 || s.Zones > s.Nodes:
+		return errors.New("--zones must be from 0 to the number of --nodes")
 	case max(s.Nodes, s.Catalogs, s.Gateways) > maxProcesses:
 		return fmt.Errorf("one machine runs at most %d processes of a role", maxProcesses)
 	}

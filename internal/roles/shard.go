@@ -27,6 +27,7 @@ const mostCores = 1024
 func shardCommand() *cobra.Command {
 	var catalogs addresses
 	var cacheMiB uint32
+	var place placeFlags
 	config := node.Config{Self: &wire.Node{}}
 	cmd := role{
 		use: "shard", short: "Run a shard process",
@@ -43,6 +44,10 @@ func shardCommand() *cobra.Command {
 				return fmt.Errorf("--cores must be from 0 to %d", mostCores)
 			}
 			config.Cores = cmp.Or(config.Cores, float64(runtime.GOMAXPROCS(0)))
+			if err := place.validate(); err != nil {
+				return err
+			}
+			config.Self.Zone, config.Self.Weight, config.Self.Cores = place.zone, float32(place.weight), float32(config.Cores)
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
 			}
@@ -63,10 +68,35 @@ func shardCommand() *cobra.Command {
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "least time between the checkpoints of a shard; one that is large, or was merged since its last, waits up to 6 times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	addCacheFlag(flags, &cacheMiB)
+	place.add(flags)
 	markRequired(cmd, "name", "machine")
 	return cmd
 }
 
 func addCacheFlag(flags *pflag.FlagSet, mib *uint32) {
 	flags.Uint32Var(mib, "cache-mib", 0, "the most memory, in `MiB`, that each shard process's cache takes (default: what is spare)")
+}
+
+// mostWeight leaves room for any unit, such as MiB of memory, within what a float32 counts exactly.
+const mostWeight = 1e7
+
+// placeFlags tell the leader which replicas, and how many, a machine or a shard process should have.
+type placeFlags struct {
+	zone   string
+	weight float64
+}
+
+func (f *placeFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.zone, "zone", "", "`name` of what it may be lost with, such as a data centre; a shard's replicas are spread over the zones")
+	flags.Float64Var(&f.weight, "weight", 0, "what its part of the shards is in proportion to (default: its cores)")
+}
+
+func (f *placeFlags) validate() error {
+	if !(f.weight >= 0 && f.weight <= mostWeight) {
+		return fmt.Errorf("--weight must be from 0 to %.0f", mostWeight)
+	}
+	if f.zone == "" {
+		return nil
+	}
+	return limits.CheckName("--zone", f.zone)
 }

@@ -170,6 +170,7 @@ func (u *up) plan(ports *ports) (*family, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.zones = numbered("zone", u.Zones)
 	if err := u.planEtcd(f, ports); err != nil {
 		return nil, err
 	}

@@ -169,7 +169,8 @@ declare namespace API {
     syncs?: { name: string; source: string; last_report: string; repos: number; stale_repos: number; error?: string; failing: { repo: string; error?: string }[] }[];
     etcd: { address: string; state: string }[];
     needed_hosts: { host: string; reason: string }[];
-    machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; shards: number; serving: number }[];
+    machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; zone?: string; weight: number; shards: number; serving: number }[];
+    zones?: { name: string; processes: number; up: number; serves_alone: number }[];
     slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_process: string; slowest_ms: number } }[];
   }
 }

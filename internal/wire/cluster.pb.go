@@ -4081,7 +4081,9 @@ type ClusterStatus struct {
 	// The cluster's format.
 	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	// The gateways that the leader hears, by address.
-	Gateways      map[string]*Release `protobuf:"bytes,201,rep,name=gateways,proto3" json:"gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Gateways map[string]*Release `protobuf:"bytes,201,rep,name=gateways,proto3" json:"gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By zone, the shards that no other zone serves.
+	ServedOnlyIn  map[string]uint32 `protobuf:"bytes,212,rep,name=served_only_in,json=servedOnlyIn,proto3" json:"served_only_in,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4315,6 +4317,13 @@ func (x *ClusterStatus) GetFormat() uint32 {
 func (x *ClusterStatus) GetGateways() map[string]*Release {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetServedOnlyIn() map[string]uint32 {
+	if x != nil {
+		return x.ServedOnlyIn
 	}
 	return nil
 }
@@ -5040,7 +5049,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcf\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xde\t\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -5075,10 +5084,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x13largest_shard_bytes\x18\xd2\x01 \x01(\x04R\x11largestShardBytes\x12;\n" +
 	"\x0esplit_obstacle\x18\xd3\x01 \x01(\x0e2\x13.spur.SplitObstacleR\rsplitObstacle\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12>\n" +
-	"\bgateways\x18\xc9\x01 \x03(\v2!.spur.ClusterStatus.GatewaysEntryR\bgateways\x1aJ\n" +
+	"\bgateways\x18\xc9\x01 \x03(\v2!.spur.ClusterStatus.GatewaysEntryR\bgateways\x12L\n" +
+	"\x0eserved_only_in\x18\xd4\x01 \x03(\v2%.spur.ClusterStatus.ServedOnlyInEntryR\fservedOnlyIn\x1aJ\n" +
 	"\rGatewaysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
-	"\x05value\x18\x02 \x01(\v2\r.spur.ReleaseR\x05value:\x028\x01J\x04\b(\x10)\"u\n" +
+	"\x05value\x18\x02 \x01(\v2\r.spur.ReleaseR\x05value:\x028\x01\x1a?\n" +
+	"\x11ServedOnlyInEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b(\x10)\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -5178,7 +5191,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5251,164 +5264,166 @@ var file_cluster_proto_goTypes = []any{
 	nil,                             // 68: spur.ReplicaReport.PushesEntry
 	nil,                             // 69: spur.SlicesResponse.SlicesEntry
 	nil,                             // 70: spur.ClusterStatus.GatewaysEntry
-	(*Cluster)(nil),                 // 71: spur.Cluster
-	(*View)(nil),                    // 72: spur.View
-	(*Repo)(nil),                    // 73: spur.Repo
-	(*BundleRef)(nil),               // 74: spur.BundleRef
-	(*StoreMarker)(nil),             // 75: spur.StoreMarker
-	(*Sync)(nil),                    // 76: spur.Sync
-	(*Permissions)(nil),             // 77: spur.Permissions
-	(*SetTeam)(nil),                 // 78: spur.SetTeam
-	(*FormerName)(nil),              // 79: spur.FormerName
-	(*AddToken)(nil),                // 80: spur.AddToken
-	(*Node)(nil),                    // 81: spur.Node
-	(*Placement)(nil),               // 82: spur.Placement
-	(*LostPush)(nil),                // 83: spur.LostPush
-	(*Checkpoint)(nil),              // 84: spur.Checkpoint
-	(*Renewal)(nil),                 // 85: spur.Renewal
-	(*CheckpointFile)(nil),          // 86: spur.CheckpointFile
-	(*Update)(nil),                  // 87: spur.Update
-	(*Release)(nil),                 // 88: spur.Release
-	(*Command)(nil),                 // 89: spur.Command
-	(*Run)(nil),                     // 90: spur.Run
-	(*Result)(nil),                  // 91: spur.Result
-	(*Commit)(nil),                  // 92: spur.Commit
+	nil,                             // 71: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 72: spur.Cluster
+	(*View)(nil),                    // 73: spur.View
+	(*Repo)(nil),                    // 74: spur.Repo
+	(*BundleRef)(nil),               // 75: spur.BundleRef
+	(*StoreMarker)(nil),             // 76: spur.StoreMarker
+	(*Sync)(nil),                    // 77: spur.Sync
+	(*Permissions)(nil),             // 78: spur.Permissions
+	(*SetTeam)(nil),                 // 79: spur.SetTeam
+	(*FormerName)(nil),              // 80: spur.FormerName
+	(*AddToken)(nil),                // 81: spur.AddToken
+	(*Node)(nil),                    // 82: spur.Node
+	(*Placement)(nil),               // 83: spur.Placement
+	(*LostPush)(nil),                // 84: spur.LostPush
+	(*Checkpoint)(nil),              // 85: spur.Checkpoint
+	(*Renewal)(nil),                 // 86: spur.Renewal
+	(*CheckpointFile)(nil),          // 87: spur.CheckpointFile
+	(*Update)(nil),                  // 88: spur.Update
+	(*Release)(nil),                 // 89: spur.Release
+	(*Command)(nil),                 // 90: spur.Command
+	(*Run)(nil),                     // 91: spur.Run
+	(*Result)(nil),                  // 92: spur.Result
+	(*Commit)(nil),                  // 93: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	71, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	72, // 3: spur.BeginResponse.view:type_name -> spur.View
+	72, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	73, // 3: spur.BeginResponse.view:type_name -> spur.View
 	10, // 4: spur.BeginResponse.lag:type_name -> spur.Lag
 	10, // 5: spur.BeginResponse.stale:type_name -> spur.Lag
 	12, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
 	11, // 7: spur.Lag.behind:type_name -> spur.Behind
 	12, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	4,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	71, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	73, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	72, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	74, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	21, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	74, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	75, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	73, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	75, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	76, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	74, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
 	64, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	65, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	4,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	73, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	74, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
 	66, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
 	67, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	76, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	77, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
 	10, // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
 	22, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	24, // 25: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	77, // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	78, // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	22, // 27: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	78, // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	79, // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	80, // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	79, // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	80, // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	81, // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	36, // 31: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	71, // 32: spur.Map.cluster:type_name -> spur.Cluster
-	81, // 33: spur.Map.nodes:type_name -> spur.Node
-	82, // 34: spur.Map.placements:type_name -> spur.Placement
-	83, // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	84, // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	85, // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	75, // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	86, // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	84, // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	85, // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	72, // 32: spur.Map.cluster:type_name -> spur.Cluster
+	82, // 33: spur.Map.nodes:type_name -> spur.Node
+	83, // 34: spur.Map.placements:type_name -> spur.Placement
+	84, // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	85, // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	86, // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	76, // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	87, // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	85, // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	86, // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
 	48, // 42: spur.AccessPage.history:type_name -> spur.PastWord
-	87, // 43: spur.Updates.list:type_name -> spur.Update
+	88, // 43: spur.Updates.list:type_name -> spur.Update
 	53, // 44: spur.Reports.list:type_name -> spur.NodeReport
-	88, // 45: spur.Reports.release:type_name -> spur.Release
-	81, // 46: spur.NodeReport.node:type_name -> spur.Node
+	89, // 45: spur.Reports.release:type_name -> spur.Release
+	82, // 46: spur.NodeReport.node:type_name -> spur.Node
 	54, // 47: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
 	68, // 48: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	83, // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	71, // 50: spur.Assignment.cluster:type_name -> spur.Cluster
-	74, // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	84, // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	72, // 50: spur.Assignment.cluster:type_name -> spur.Cluster
+	75, // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
 	69, // 52: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	71, // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	72, // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
 	10, // 54: spur.ClusterStatus.lag:type_name -> spur.Lag
 	23, // 55: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
 	63, // 56: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
 	1,  // 57: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
 	70, // 58: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	62, // 59: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	88, // 60: spur.CatalogHealth.release:type_name -> spur.Release
-	88, // 61: spur.EtcdMember.release:type_name -> spur.Release
-	81, // 62: spur.NodeStatus.node:type_name -> spur.Node
-	21, // 63: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	21, // 64: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 65: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	88, // 66: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,  // 67: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	13, // 68: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	15, // 69: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	17, // 70: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	19, // 71: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	27, // 72: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	31, // 73: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	29, // 74: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	25, // 75: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	33, // 76: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,  // 77: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	35, // 78: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	39, // 79: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	43, // 80: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	46, // 81: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	49, // 82: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,  // 83: spur.Catalog.Health:input_type -> spur.Empty
-	89, // 84: spur.Catalog.Submit:input_type -> spur.Command
-	35, // 85: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	38, // 86: spur.Catalog.Pin:input_type -> spur.PinRequest
-	51, // 87: spur.Catalog.Report:input_type -> spur.Reports
-	3,  // 88: spur.Catalog.Status:input_type -> spur.Empty
-	59, // 89: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	41, // 90: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	42, // 91: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	45, // 92: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	89, // 93: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	38, // 94: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	35, // 95: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	56, // 96: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	90, // 97: spur.Trees.ReadRun:input_type -> spur.Run
-	9,  // 98: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	14, // 99: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	16, // 100: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	18, // 101: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	20, // 102: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	28, // 103: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	32, // 104: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	30, // 105: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	26, // 106: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	34, // 107: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,  // 108: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,  // 109: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	40, // 110: spur.Catalog.GetMap:output_type -> spur.Map
-	44, // 111: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	47, // 112: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	50, // 113: spur.Catalog.Follow:output_type -> spur.Updates
-	61, // 114: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	91, // 115: spur.Catalog.Submit:output_type -> spur.Result
-	37, // 116: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,  // 117: spur.Catalog.Pin:output_type -> spur.Empty
-	52, // 118: spur.Catalog.Report:output_type -> spur.Feeders
-	58, // 119: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	60, // 120: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	92, // 121: spur.Catalog.RepairTree:output_type -> spur.Commit
-	42, // 122: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,  // 123: spur.Catalog.FindObject:output_type -> spur.Empty
-	91, // 124: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,  // 125: spur.Catalog.RelayPin:output_type -> spur.Empty
-	37, // 126: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	57, // 127: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,  // 128: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	98, // [98:129] is the sub-list for method output_type
-	67, // [67:98] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	71, // 59: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	62, // 60: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	89, // 61: spur.CatalogHealth.release:type_name -> spur.Release
+	89, // 62: spur.EtcdMember.release:type_name -> spur.Release
+	82, // 63: spur.NodeStatus.node:type_name -> spur.Node
+	21, // 64: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	21, // 65: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,  // 66: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	89, // 67: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,  // 68: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	13, // 69: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	15, // 70: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	17, // 71: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	19, // 72: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	27, // 73: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	31, // 74: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	29, // 75: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	25, // 76: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	33, // 77: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,  // 78: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	35, // 79: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	39, // 80: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	43, // 81: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	46, // 82: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	49, // 83: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,  // 84: spur.Catalog.Health:input_type -> spur.Empty
+	90, // 85: spur.Catalog.Submit:input_type -> spur.Command
+	35, // 86: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	38, // 87: spur.Catalog.Pin:input_type -> spur.PinRequest
+	51, // 88: spur.Catalog.Report:input_type -> spur.Reports
+	3,  // 89: spur.Catalog.Status:input_type -> spur.Empty
+	59, // 90: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	41, // 91: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	42, // 92: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	45, // 93: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	90, // 94: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	38, // 95: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	35, // 96: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	56, // 97: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	91, // 98: spur.Trees.ReadRun:input_type -> spur.Run
+	9,  // 99: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	14, // 100: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	16, // 101: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	18, // 102: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	20, // 103: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	28, // 104: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	32, // 105: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	30, // 106: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	26, // 107: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	34, // 108: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,  // 109: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,  // 110: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	40, // 111: spur.Catalog.GetMap:output_type -> spur.Map
+	44, // 112: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	47, // 113: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	50, // 114: spur.Catalog.Follow:output_type -> spur.Updates
+	61, // 115: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	92, // 116: spur.Catalog.Submit:output_type -> spur.Result
+	37, // 117: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,  // 118: spur.Catalog.Pin:output_type -> spur.Empty
+	52, // 119: spur.Catalog.Report:output_type -> spur.Feeders
+	58, // 120: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	60, // 121: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	93, // 122: spur.Catalog.RepairTree:output_type -> spur.Commit
+	42, // 123: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,  // 124: spur.Catalog.FindObject:output_type -> spur.Empty
+	92, // 125: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,  // 126: spur.Catalog.RelayPin:output_type -> spur.Empty
+	37, // 127: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	57, // 128: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,  // 129: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	99, // [99:130] is the sub-list for method output_type
+	68, // [68:99] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5428,7 +5443,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -36,6 +36,8 @@ type Shape struct {
 	// Members counts the processes of each role.
 	Members          map[string]int
 	Shards, Replicas int
+	// Zones, unless it is 0, is how many zones each role's members are dealt to.
+	Zones int
 	// Flags are added to each process of a role, and Env to all.
 	Flags map[string][]string
 	Env   []string
@@ -91,6 +93,9 @@ func (f *Fleet) path(name string) string { return filepath.Join(f.dir, name) }
 func (f *Fleet) Add(role string) *Member {
 	m := &Member{fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), secondAddress: FreeAddress(f.t)}
 	m.Role, m.Name = role, fmt.Sprint(role, len(f.Members(role))+1)
+	if f.shape.Zones > 0 {
+		m.Zone = fmt.Sprint("zone", len(f.Members(role))%f.shape.Zones+1)
+	}
 	m.advertise = f.network.front(f.t, m.Name, m.listen)
 	switch role {
 	case Etcd:
@@ -145,6 +150,9 @@ func (f *Fleet) arguments(m *Member) []string {
 		args = append(args, "--http", m.secondAddress, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
 	case Shard:
 		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs)
+		if m.Zone != "" {
+			args = append(args, "--zone", m.Zone)
+		}
 	}
 	return append(args, f.shape.Flags[command]...)
 }

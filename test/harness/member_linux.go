@@ -19,8 +19,10 @@ import (
 // Member is one process of a Fleet, through all of its restarts.
 type Member struct {
 	Name, Role string
-	Dir        string           // its disk, or ""
-	Admin      *contract.Client // of a gateway
+	// Zone is empty unless the fleet has zones.
+	Zone  string
+	Dir   string           // its disk, or ""
+	Admin *contract.Client // of a gateway
 
 	fleet *Fleet
 	child *child // nil while it is meant to be down

@@ -26,6 +26,7 @@ type Process struct {
 	Addr    string `json:"addr"`
 	Metrics string `json:"metrics"`
 	URL     string `json:"url"` // of a gateway
+	Zone    string `json:"zone"`
 }
 
 // Kill ends the process as a crash would, and waits until it is gone.

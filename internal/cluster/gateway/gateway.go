@@ -197,6 +197,7 @@ var routes = []route{
 
 	{"GET /api/v1/status", adminReader, brief, (*Server).status},
 	{"PATCH /api/v1/cluster", adminToken, brief, (*Server).resize},
+	{"POST /api/v1/cluster/weights", adminToken, brief, (*Server).weigh},
 	{"POST /api/v1/machines/{name}/drain", adminToken, brief, (*Server).drainMachine},
 	{"POST /api/v1/upgrade/finish", adminToken, brief, (*Server).finishUpgrade},
 	{"POST /api/v1/verify", adminToken, brief, (*Server).verify},

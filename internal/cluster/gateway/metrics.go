@@ -88,6 +88,7 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_shards", "Shards in the cluster."):                                 func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Serving().Len()) },
 	gauge("spur_shards_serving", "Shards with a replica that is caught up."):       func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
 	gauge("spur_shards_replicated", "Shards with all their replicas serving."):     func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
+	gauge("spur_shards_in_one_zone", "Shards that only one zone serves."):          shardsInOneZone,
 	gauge("spur_repos", "Repositories."):                                           func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
 	gauge("spur_damaged_repos", "Repositories withheld for lost data."):            func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
 	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):        func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },

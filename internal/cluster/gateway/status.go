@@ -64,7 +64,7 @@ func (s *Server) status(c *call) error {
 		},
 	}
 	status.Lease = describeLease(now.Mirrors.GetLease())
-	status.Replicas = int(now.Cluster.GetReplicas())
+	status.Replicas, status.Zones = int(now.Cluster.GetReplicas()), zonesOf(now)
 	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
 	if now.LastBackup != 0 {
@@ -75,6 +75,7 @@ func (s *Server) status(c *call) error {
 		status.Machines = append(status.Machines, api.Machine{
 			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(), Version: n.Version,
 			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
+			Zone: n.Node.GetZone(), Weight: toThousandths(n.Node.Capacity()),
 		})
 	}
 	return c.answer(status)

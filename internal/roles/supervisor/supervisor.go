@@ -30,6 +30,7 @@ type Child struct {
 	Addr    string `json:"addr"`
 	Metrics string `json:"metrics"`
 	URL     string `json:"url,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 
 	// Args begins with the program, which must stop when its standard input closes.
 	Args []string `json:"-"`

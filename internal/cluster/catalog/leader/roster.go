@@ -216,7 +216,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	status.Mirrors = v.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
-	status.SplitObstacle = l.splitObstacle
+	status.SplitObstacle, status.ServedOnlyIn = l.splitObstacle, map[string]uint32{}
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
@@ -240,6 +240,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		}
 		for _, n := range s.withoutCover(serving) {
 			byNode[n.name].ServingAlone++
+		}
+		if zone := soleZone(serving); zone != "" {
+			status.ServedOnlyIn[zone]++
 		}
 		addShard(status, reports)
 		status.OutdatedBytes += outdated

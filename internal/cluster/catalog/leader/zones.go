@@ -36,3 +36,15 @@ func (p *planner) withinZones(set *replicaSet, nodes []*node) []*node {
 		nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == surplus })
 	}
 }
+
+// soleZone returns the zone that has all of some nodes, or "".
+func soleZone(nodes []*node) string {
+	if len(nodes) == 0 {
+		return ""
+	}
+	zone := nodes[0].logged.GetZone()
+	if slices.ContainsFunc(nodes, func(n *node) bool { return n.logged.GetZone() != zone }) {
+		return ""
+	}
+	return zone
+}
