@@ -2,14 +2,18 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,7 +26,16 @@ type op struct {
 	content bool
 }
 
-func shardOf(blob int) uint32 { return uint32(blob % shards) }
+// idOf puts a blob on the root of its number modulo shards, and spreads those of one root evenly over its descendants.
+func idOf(number int) (id blob.ID) {
+	within := uint64(bits.Reverse32(uint32(number/shards))) + shards
+	binary.BigEndian.PutUint32(id[16:], uint32((uint64(number%shards)<<32+within)/shards))
+	return id
+}
+
+func (w *world) holds(shard uint32, number int) bool {
+	return w.meta().Cluster.Live().RangeOf(shard).Holds(idOf(number))
+}
 
 func (w *world) repo(name string) *wire.GetRepoResponse {
 	return read(w, func(v *state.View) *wire.GetRepoResponse {
@@ -62,9 +75,16 @@ func (w *world) prepare(name string, want files) *wire.Command {
 		}
 	}
 	for _, o := range ops {
-		touched.Add(shardOf(o.blob))
+		touched.Add(before.Cluster.Slicing().ShardOf(idOf(o.blob)))
 	}
 	accept.Shards = wire.EncodeBitmap(touched)
+	if w.tellsOccupied {
+		occupied := touched.Clone()
+		for _, number := range want {
+			occupied.Add(before.Cluster.Slicing().ShardOf(idOf(number)))
+		}
+		accept.Occupied = wire.EncodeBitmap(occupied)
+	}
 	accept.Bundles = []*wire.BundleRef{{Object: w.put("bundle", before.Head, ops)}}
 	accept.Commit = &wire.Commit{Id: "c" + w.id(), Tree: []*wire.Run{{Object: w.put("tree", before.Head, want), Length: 1, ObjectSize: 1}}}
 	w.commits[accept.Commit.Id] = want
@@ -79,7 +99,7 @@ func (w *world) push(name string, want files) string {
 }
 
 func (w *world) has(blob int, epoch uint64) bool {
-	for _, r := range w.answering(shardOf(blob), epoch, epoch) {
+	for _, r := range w.answering(w.meta().Cluster.Serving().ShardOf(idOf(blob)), epoch, epoch) {
 		return slices.ContainsFunc(r.locations, func(l location) bool { return l.blob == blob && l.live(epoch) })
 	}
 	return false
@@ -103,17 +123,28 @@ func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missin
 		require.NoError(w.t, err)
 		return list
 	})
-	commits, want := map[string]*wire.Commit{}, [shards][]location{}
+	commits, want, shape := map[string]*wire.Commit{}, map[uint32][]location{}, w.meta().Cluster
 	for _, repo := range list.Repos {
 		commits[repo.Name] = repo.Indexed
 		require.Equal(w.t, w.commits[repo.Indexed.GetId()], w.tree(repo.Indexed))
+		scope := shape.Serving().List()
+		if read(w, func(v *state.View) bool { return v.Repo(repo.Id, v.Meta().Visible) != nil }) {
+			scope = w.scopeOf(repo.Name, list.Epoch)
+		}
 		for path, blob := range w.commits[repo.Indexed.GetId()] {
-			want[shardOf(blob)] = append(want[shardOf(blob)], location{repo: repo.Id, path: path, blob: blob})
+			serving := shape.Serving().ShardOf(idOf(blob))
+			require.Contains(w.t, scope, serving, "a search of %s doesn't ask for %s", repo.Name, path)
+			for shard := range shape.Live().All() {
+				if w.holds(shard, blob) {
+					want[shard] = append(want[shard], location{repo: repo.Id, path: path, blob: blob})
+				}
+			}
 		}
 	}
-	for shard := range uint32(shards) {
+	// A parent and its halves must all be right, whichever of them serve.
+	for shard := range shape.Live().All() {
 		replicas := w.answering(shard, list.Epoch, w.meta().Visible)
-		if len(replicas) == 0 {
+		if len(replicas) == 0 && shape.Serving().Has(shard) {
 			missing++
 		}
 		for _, r := range replicas {
@@ -128,6 +159,17 @@ func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missin
 		}
 	}
 	return commits, missing
+}
+
+// scopeOf returns the shards that a search of one repository asks.
+func (w *world) scopeOf(name string, snapshot uint64) []uint32 {
+	parsed, err := query.Parse("repo:" + name)
+	require.NoError(w.t, err)
+	return read(w, func(v *state.View) []uint32 {
+		begun, err := v.Begin(&wire.BeginRequest{Credentials: admin, Snapshot: snapshot}, parsed, w.now)
+		require.NoError(w.t, err)
+		return begun.Shards
+	})
 }
 
 func (w *world) indexed(name string) string {

@@ -19,6 +19,8 @@ type node struct {
 	// A paused node does nothing. One that is stuck does all but stage the pushes in stuck.
 	paused bool
 	stuck  func(*wire.Push) bool
+	// stuckShards, if set, are the only ones that are stuck.
+	stuckShards []uint32
 	// onlySlow says that it is at work on those pushes, and not failing.
 	onlySlow bool
 	// lacksContent has it say so of every push that it has staged.
@@ -55,6 +57,7 @@ func (n *node) work() {
 		return
 	}
 	report := &wire.NodeReport{Node: &wire.Node{Name: n.name, Machine: n.name}}
+	maps.DeleteFunc(n.replicas, func(shard uint32, _ *replica) bool { return !n.meta().Cluster.Live().Has(shard) })
 	for _, p := range read(n.world, (*state.View).Map).Placements {
 		if slices.Contains(p.Nodes, n.name) {
 			report.Replicas = append(report.Replicas, n.advance(p.Shard))
@@ -82,17 +85,20 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	})
 	known := maps.Clone(r.pending)
 	for _, u := range updates {
+		isKept := func(ancestor uint32) bool { return len(u.OnlyFor) == 0 || slices.Contains(u.OnlyFor, ancestor) }
+		require.True(n.t, slices.ContainsFunc(n.lineageOf(shard), isKept), "entry %d has lost the pushes of shard %d", u.Epoch, shard)
 		maps.Copy(known, touching(n.world, u, shard))
 	}
 	report := &wire.ReplicaReport{Shard: shard, Received: n.meta().Epoch, Pushes: map[uint64]wire.PushState{}}
+	mayStick := n.stuck != nil && (n.stuckShards == nil || slices.Contains(n.stuckShards, shard))
 	for _, seq := range slices.Sorted(maps.Keys(known)) {
-		if _, done := r.staged[seq]; !done && n.stuck != nil && n.stuck(known[seq]) {
+		if _, done := r.staged[seq]; !done && mayStick && n.stuck(known[seq]) {
 			report.Pushes[seq] = wire.PushState_FAILING
 			if n.onlySlow {
 				report.Pushes[seq] = wire.PushState_UNDER_WAY
 			}
 		} else if !done {
-			r.staged[seq] = slices.DeleteFunc(slices.Clone(n.get(known[seq].Bundles[0].Object).([]op)), func(o op) bool { return shardOf(o.blob) != shard })
+			r.staged[seq] = slices.DeleteFunc(slices.Clone(n.get(known[seq].Bundles[0].Object).([]op)), func(o op) bool { return !n.holds(shard, o.blob) })
 		}
 	}
 	if n.lacksContent {
@@ -113,12 +119,14 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	return report
 }
 
+func (w *world) lineageOf(shard uint32) []uint32 { return w.meta().Cluster.Live().Lineage(shard) }
+
 func touching(w *world, u *wire.Update, shard uint32) map[uint64]*wire.Push {
 	all, err := u.AcceptedShards()
 	require.NoError(w.t, err)
 	pushes := map[uint64]*wire.Push{}
 	for i, push := range u.Accepted {
-		if all[i].Contains(shard) {
+		if slices.ContainsFunc(w.lineageOf(shard), all[i].Contains) {
 			pushes[push.Seq] = push
 		}
 	}
@@ -169,17 +177,25 @@ func (n *node) checkpoints(shard uint32) []*wire.Checkpoint {
 	return read(n.world, func(v *state.View) []*wire.Checkpoint { return v.Checkpoints(&shard) })
 }
 
-// restore takes the older checkpoint, which needs the most of the log.
+// restore takes the older checkpoint, which needs the most of the log. A half that has none cuts the older seed.
 func (n *node) restore(shard uint32) *replica {
 	kept := n.checkpoints(shard)
 	if len(kept) == 0 {
+		kept = read(n.world, func(v *state.View) []*wire.Checkpoint {
+			return v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).Seeds
+		})
+	}
+	if len(kept) == 0 {
 		return &replica{content: map[int]bool{}, pending: map[uint64]*wire.Push{}, staged: map[uint64][]op{}}
 	}
-	var state any
+	var stored any
 	for part := range kept[len(kept)-1].Parts() {
-		state = n.get(part)
+		stored = n.get(part)
 	}
-	return state.(*replica).saved()
+	r := stored.(*replica).saved()
+	r.locations = slices.DeleteFunc(r.locations, func(l location) bool { return !n.holds(shard, l.blob) })
+	maps.DeleteFunc(r.content, func(blob int, _ bool) bool { return !n.holds(shard, blob) })
+	return r
 }
 
 // checkpoint uploads one, and returns the command that would commit it, or nil. Like

@@ -15,8 +15,6 @@ import (
 	"github.com/spur-search/spur/test/tier"
 )
 
-const steps = 120
-
 var names = []string{"o/a", "o/b", "o/c"}
 
 // TestSchedules runs one random history for each seed. Repeat one with -run 'TestSchedules/.*/^SEED$'.
@@ -30,7 +28,11 @@ func TestSchedules(t *testing.T) {
 		t.Run(fmt.Sprint("group", group), func(t *testing.T) {
 			t.Parallel()
 			for seed := group; seed < seeds; seed += groups {
-				t.Run(fmt.Sprint(seed), func(t *testing.T) { newSchedule(t, uint64(seed)).play() })
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					s := newSchedule(t, uint64(seed))
+					s.play()
+					s.finish()
+				})
 			}
 		})
 	}
@@ -39,6 +41,8 @@ func TestSchedules(t *testing.T) {
 type schedule struct {
 	*world
 	rng *rand.Rand
+	// steps is how many it plays, and blobs how many different ones its pushes have.
+	steps, blobs int
 	// held are commands that a paused sender has yet to send, or will send again.
 	held, sent []*wire.Command
 	// snapshots were all once visible, and old is a disk that a node once had.
@@ -55,13 +59,14 @@ type snapshot struct {
 
 func newSchedule(t *testing.T, seed uint64) *schedule {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	return &schedule{world: newWorld(t, 2+rng.IntN(3), 1+rng.Uint32N(2)), rng: rng, old: map[*node]map[uint32]*replica{}, shown: map[uint32]uint64{}}
+	return &schedule{world: newWorld(t, 2+rng.IntN(3), 1+rng.Uint32N(2)), rng: rng, steps: 120, blobs: 6,
+		old: map[*node]map[uint32]*replica{}, shown: map[uint32]uint64{}}
 }
 
 func pick[T any](s *schedule, from []T) T { return from[s.rng.IntN(len(from))] }
 
 func (s *schedule) play() {
-	for range steps {
+	for range s.steps {
 		switch n := s.rng.IntN(100); {
 		case n < 25:
 			s.now = s.now.Add(pick(s, []time.Duration{100, 300, 300, 1000, 2500}) * time.Millisecond)
@@ -82,7 +87,6 @@ func (s *schedule) play() {
 			s.look()
 		}
 	}
-	s.finish()
 }
 
 func (s *schedule) request() {
@@ -91,11 +95,12 @@ func (s *schedule) request() {
 	case n < 9:
 		want := files{}
 		for range s.rng.IntN(4) {
-			want[pick(s, []string{"x", "y", "z"})] = s.rng.IntN(6)
+			want[pick(s, []string{"x", "y", "z"})] = s.rng.IntN(s.blobs)
 		}
 		cmd = s.prepare(pick(s, names), want)
 	case n < 14:
-		cmd = pick(s, s.nodes).checkpoint(s.rng.Uint32N(shards))
+		live := s.meta().Cluster.Live().List()
+		cmd = pick(s, s.nodes).checkpoint(live[s.rng.Uint32N(uint32(len(live)))])
 	case n < 15:
 		cmd = deleteRepo(pick(s, names))
 	case n < 16:

@@ -45,6 +45,8 @@ type world struct {
 	nodes   []*node
 	// gatewaysAway keeps the log from every node, and their reports from the leader.
 	gatewaysAway bool
+	// tellsOccupied has each push say which shards its repository is on.
+	tellsOccupied bool
 	// commits holds the files of each commit ever sent, by its id.
 	commits map[string]files
 }
@@ -169,7 +171,7 @@ func (w *world) settle(steps int) {
 // age lets both horizons and the log's floor pass all that has happened, and collects.
 func (w *world) age() {
 	for range 4 {
-		for shard := range uint32(shards) {
+		for shard := range w.meta().Cluster.Live().All() {
 			for _, n := range w.nodes {
 				if cmd := n.checkpoint(shard); cmd != nil {
 					w.send(cmd)
