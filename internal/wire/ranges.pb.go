@@ -91,6 +91,8 @@ type PartScans struct {
 	SlowestInsideUs uint64 `protobuf:"varint,6,opt,name=slowest_inside_us,json=slowestInsideUs,proto3" json:"slowest_inside_us,omitempty"`
 	// How long work has lately waited for the cores of the gateway that answers.
 	GatewayWaitUs uint64 `protobuf:"varint,7,opt,name=gateway_wait_us,json=gatewayWaitUs,proto3" json:"gateway_wait_us,omitempty"`
+	// How long it had the part.
+	HandlerUs     uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *PartScans) GetGatewayWaitUs() uint64 {
 	return 0
 }
 
+func (x *PartScans) GetHandlerUs() uint64 {
+	if x != nil {
+		return x.HandlerUs
+	}
+	return 0
+}
+
 var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
@@ -183,7 +192,7 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\x91\x02\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\xb0\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12 \n" +
@@ -193,7 +202,9 @@ const file_ranges_proto_rawDesc = "" +
 	"\n" +
 	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\x12*\n" +
 	"\x11slowest_inside_us\x18\x06 \x01(\x04R\x0fslowestInsideUs\x12&\n" +
-	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs2\x89\x01\n" +
+	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
+	"\n" +
+	"handler_us\x18\b \x01(\x04R\thandlerUs2\x89\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x12 \n" +

@@ -96,6 +96,11 @@ func (m *PartScans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandlerUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.GatewayWaitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayWaitUs))
 		i--
@@ -219,6 +224,9 @@ func (m *PartScans) SizeVT() (n int) {
 	}
 	if m.GatewayWaitUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayWaitUs))
+	}
+	if m.HandlerUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -588,6 +596,25 @@ func (m *PartScans) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GatewayWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerUs", wireType)
+			}
+			m.HandlerUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandlerUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

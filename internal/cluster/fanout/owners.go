@@ -8,9 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
@@ -18,10 +15,6 @@ import (
 
 // leastRange is the fewest routes that are worth a call to another gateway.
 const leastRange = wideRoutes / 2
-
-var bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
-	Name: "spur_fanout_bypassed_gateways", Help: "Other gateways that have failed or been slow, so that this one asks their ranges of shards itself.",
-})
 
 // Owners implements Shards for one of several gateways, which share the calls of their wide searches.
 //
@@ -197,12 +190,14 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 		return o.search(ctx, p, req, shards, len(req.Shards))
 	}
 	r.askOwner = func(ctx context.Context, to *owner, shards []uint32) (*Found, error) {
+		began := clock()
 		scans, err := withView(views, func(view *wire.View) (*wire.PartScans, error) {
 			part := narrow(req, shards, len(shards))
 			part.View = view
 			return to.client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
 		})
 		if err == nil {
+			hopSeconds.Observe((clock() - began - microseconds(scans.HandlerUs)).Seconds())
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
 		}

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/hedge"
@@ -21,10 +19,6 @@ const (
 	// logEvery keeps a failing peer to a line of the log now and then.
 	logEvery = 10 * time.Second
 )
-
-var failures = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "spur_fanout_failures_total", Help: "Calls to a shard process that failed or got no answer in time. The log names the peer and the cause.",
-})
 
 var started = time.Now()
 

@@ -57,7 +57,7 @@ func (p plan) forAnother() plan {
 
 // Search implements wire.RangesServer.
 func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.PartScans, error) {
-	req, all := part.Request, int(part.AllShards)
+	req, all, began := part.Request, int(part.AllShards), clock()
 	end, err := s.begin(req.View, req.Shards)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 	return &wire.PartScans{
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
-		GatewayWaitUs: uint64(s.probe.Wait().Microseconds()),
+		GatewayWaitUs: uint64(s.probe.Wait().Microseconds()), HandlerUs: uint64((clock() - began).Microseconds()),
 	}, nil
 }
 

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -26,13 +24,6 @@ const (
 	savedRaces = 20
 	// trialTimeout is longer than any trial that passes.
 	trialTimeout = 2 * time.Second
-)
-
-var (
-	partsDone = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_fanout_parts_total", Help: "Parts of wide searches in other gateways' ranges: sent to those, raced from here because they were late, or bypassed.",
-	}, []string{"way"})
-	sentParts, racedParts, bypassedParts = partsDone.WithLabelValues("sent"), partsDone.WithLabelValues("raced"), partsDone.WithLabelValues("bypassed")
 )
 
 // relay takes one request's parts to their owners. A part ends in one of three ways:
@@ -76,11 +67,13 @@ func (r *relay[A]) run(ctx context.Context, portions []portion) (answers []A, ve
 	for ended := range len(portions) {
 		d := <-deliveries
 		r.anyEnded.Store(true)
+		partSeconds.Observe((clock() - r.began).Seconds())
 		answers, verdict.Late = append(answers, d.answers...), append(verdict.Late, d.verdict.Late...)
 		if isMedian := ended == (len(portions)-1)/2; isMedian {
 			r.lateAfter.Store(int64(max(leastLatePart, longFactor*(clock()-r.began))))
 		}
 	}
+	roundSeconds.Observe((clock() - r.began).Seconds())
 	return answers, verdict
 }
 

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -32,13 +30,6 @@ const (
 	// A failure that takes slowFailure is a timeout, and only pings can say whose silence that was.
 	mostTries   = 3
 	slowFailure = time.Second
-)
-
-var (
-	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",
-	}, []string{"kind"})
-	firstCalls, hedgedCalls = callsMade.WithLabelValues("first"), callsMade.WithLabelValues("hedge")
 )
 
 type response interface{ GetAnswered() []uint32 }
@@ -167,6 +158,10 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	}
 	s.gather(waiting)
 	s.abandon()
+	if batches != nil {
+		departureSeconds.Observe(wait.Seconds())
+		callsSeconds.Observe((clock() - now - wait).Seconds())
+	}
 	return s.parts, s.verdict(groups)
 }
 

@@ -5,19 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
-)
-
-var (
-	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "spur_shard_call_seconds", Help: "The time of a search's call to one shard process: inside its handler, and outside, on the network and in queues.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, math.Sqrt2, 28),
-	}, []string{"where"})
-	insideSeconds, outsideSeconds = callSeconds.WithLabelValues("inside"), callSeconds.WithLabelValues("outside")
 )
 
 // Found is the answer to a round of a search.

@@ -1,0 +1,46 @@
+package fanout
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	waitBuckets = prometheus.ExponentialBuckets(0.000125, math.Sqrt2, 28)
+
+	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_shard_call_seconds", Help: "The time of a search's call to one shard process: inside its handler, and outside, on the network and in queues.",
+		Buckets: waitBuckets,
+	}, []string{"where"})
+	insideSeconds, outsideSeconds = callSeconds.WithLabelValues("inside"), callSeconds.WithLabelValues("outside")
+
+	waitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_fanout_wait_seconds",
+		Help: "What one range's part of a wide search waited for: its departure, then its slowest call, and the way to its owner and back. " +
+			"The whole part and the whole round are as the search's gateway saw them.",
+		Buckets: waitBuckets,
+	}, []string{"for"})
+	departureSeconds, callsSeconds = waitSeconds.WithLabelValues("departure"), waitSeconds.WithLabelValues("calls")
+	hopSeconds, partSeconds        = waitSeconds.WithLabelValues("hop"), waitSeconds.WithLabelValues("part")
+	roundSeconds                   = waitSeconds.WithLabelValues("round")
+
+	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",
+	}, []string{"kind"})
+	firstCalls, hedgedCalls = callsMade.WithLabelValues("first"), callsMade.WithLabelValues("hedge")
+
+	failures = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_fanout_failures_total", Help: "Calls to a shard process that failed or got no answer in time. The log names the peer and the cause.",
+	})
+
+	partsDone = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_fanout_parts_total", Help: "Parts of wide searches in other gateways' ranges: sent to those, raced from here because they were late, or bypassed.",
+	}, []string{"way"})
+	sentParts, racedParts, bypassedParts = partsDone.WithLabelValues("sent"), partsDone.WithLabelValues("raced"), partsDone.WithLabelValues("bypassed")
+
+	bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "spur_fanout_bypassed_gateways", Help: "Other gateways that have failed or been slow, so that this one has the rest ask their ranges of shards.",
+	})
+)
