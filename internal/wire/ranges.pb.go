@@ -81,10 +81,9 @@ func (x *SearchPart) GetAllShards() uint32 {
 type PartScans struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	// Hits that are unlikely to be on the page have lost their files.
+	// Most are joined into one. Hits that are unlikely to be on the page have lost their files.
 	Scans []*SearchResponse `protobuf:"bytes,2,rep,name=scans,proto3" json:"scans,omitempty"`
-	// One for each process.
-	Loads []*Load `protobuf:"bytes,3,rep,name=loads,proto3" json:"loads,omitempty"`
+	Loads *Loads            `protobuf:"bytes,3,opt,name=loads,proto3" json:"loads,omitempty"`
 	// The call that took longest, and how much of that was inside its handler.
 	SlowestProcess  string `protobuf:"bytes,4,opt,name=slowest_process,json=slowestProcess,proto3" json:"slowest_process,omitempty"`
 	SlowestUs       uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
@@ -141,7 +140,7 @@ func (x *PartScans) GetScans() []*SearchResponse {
 	return nil
 }
 
-func (x *PartScans) GetLoads() []*Load {
+func (x *PartScans) GetLoads() *Loads {
 	if x != nil {
 		return x.Loads
 	}
@@ -183,6 +182,67 @@ func (x *PartScans) GetHandlerUs() uint64 {
 	return 0
 }
 
+// Loads is the Load of several processes: the sum of their cores, and the waits of each.
+type Loads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cores         float64                `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
+	FrontWaitsUs  []uint64               `protobuf:"varint,2,rep,packed,name=front_waits_us,json=frontWaitsUs,proto3" json:"front_waits_us,omitempty"`
+	BehindWaitsUs []uint64               `protobuf:"varint,3,rep,packed,name=behind_waits_us,json=behindWaitsUs,proto3" json:"behind_waits_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loads) Reset() {
+	*x = Loads{}
+	mi := &file_ranges_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loads) ProtoMessage() {}
+
+func (x *Loads) ProtoReflect() protoreflect.Message {
+	mi := &file_ranges_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loads.ProtoReflect.Descriptor instead.
+func (*Loads) Descriptor() ([]byte, []int) {
+	return file_ranges_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Loads) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Loads) GetFrontWaitsUs() []uint64 {
+	if x != nil {
+		return x.FrontWaitsUs
+	}
+	return nil
+}
+
+func (x *Loads) GetBehindWaitsUs() []uint64 {
+	if x != nil {
+		return x.BehindWaitsUs
+	}
+	return nil
+}
+
 var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
@@ -192,19 +252,22 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\xb0\x02\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\xb1\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
-	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12 \n" +
-	"\x05loads\x18\x03 \x03(\v2\n" +
-	".spur.LoadR\x05loads\x12'\n" +
+	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12!\n" +
+	"\x05loads\x18\x03 \x01(\v2\v.spur.LoadsR\x05loads\x12'\n" +
 	"\x0fslowest_process\x18\x04 \x01(\tR\x0eslowestProcess\x12\x1d\n" +
 	"\n" +
 	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\x12*\n" +
 	"\x11slowest_inside_us\x18\x06 \x01(\x04R\x0fslowestInsideUs\x12&\n" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
-	"handler_us\x18\b \x01(\x04R\thandlerUs2\x89\x01\n" +
+	"handler_us\x18\b \x01(\x04R\thandlerUs\"k\n" +
+	"\x05Loads\x12\x14\n" +
+	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
+	"\x0efront_waits_us\x18\x02 \x03(\x04R\ffrontWaitsUs\x12&\n" +
+	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\x89\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x12 \n" +
@@ -222,21 +285,21 @@ func file_ranges_proto_rawDescGZIP() []byte {
 	return file_ranges_proto_rawDescData
 }
 
-var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ranges_proto_goTypes = []any{
 	(*SearchPart)(nil),     // 0: spur.SearchPart
 	(*PartScans)(nil),      // 1: spur.PartScans
-	(*SearchRequest)(nil),  // 2: spur.SearchRequest
-	(*SearchResponse)(nil), // 3: spur.SearchResponse
-	(*Load)(nil),           // 4: spur.Load
+	(*Loads)(nil),          // 2: spur.Loads
+	(*SearchRequest)(nil),  // 3: spur.SearchRequest
+	(*SearchResponse)(nil), // 4: spur.SearchResponse
 	(*CountRequest)(nil),   // 5: spur.CountRequest
 	(*Empty)(nil),          // 6: spur.Empty
 	(*CountResponse)(nil),  // 7: spur.CountResponse
 }
 var file_ranges_proto_depIdxs = []int32{
-	2, // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
-	3, // 1: spur.PartScans.scans:type_name -> spur.SearchResponse
-	4, // 2: spur.PartScans.loads:type_name -> spur.Load
+	3, // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
+	4, // 1: spur.PartScans.scans:type_name -> spur.SearchResponse
+	2, // 2: spur.PartScans.loads:type_name -> spur.Loads
 	0, // 3: spur.Ranges.Search:input_type -> spur.SearchPart
 	5, // 4: spur.Ranges.Count:input_type -> spur.CountRequest
 	6, // 5: spur.Ranges.Ping:input_type -> spur.Empty
@@ -263,7 +326,7 @@ func file_ranges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ranges_proto_rawDesc), len(file_ranges_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,9 @@ func Brief(shards int) time.Duration {
 	return 50*time.Millisecond + time.Duration(shards)*500*time.Microsecond
 }
 
+// IsBrief reports whether a scan of so many shards has kept to Brief, with so much work in the index.
+func IsBrief(indexNs uint64, shards int) bool { return time.Duration(indexNs) <= Brief(shards) }
+
 func scale(d time.Duration, by float64) time.Duration {
 	const longest = 1 << 60 // Sums and margins must not overflow.
 	return time.Duration(min(float64(d)*by, longest))

@@ -15,7 +15,8 @@ import (
 type question[Resp answer] struct {
 	method string
 	// views is empty for a request that has no view.
-	views     views
+	views views
+	// request may return the same message each time, since each is encoded before the next is made.
 	request   func(view *wire.View, shards []uint32) mux.Message
 	newAnswer func() Resp
 }
@@ -60,6 +61,8 @@ type inbox struct {
 
 	mu    sync.Mutex
 	calls []*call
+	// enough is how many answers are worth waking for. A failure always is.
+	enough int
 }
 
 func (in *inbox) wake() {
@@ -72,13 +75,22 @@ func (in *inbox) wake() {
 func (in *inbox) put(c *call) {
 	in.mu.Lock()
 	in.calls = append(in.calls, c)
+	worthWaking := c.err != nil || len(in.calls) >= in.enough
 	in.mu.Unlock()
-	in.wake()
+	if worthWaking {
+		in.wake()
+	}
 }
 
-// await returns the calls that have ended, once it has been woken. There may be none.
-func (in *inbox) await() []*call {
-	<-in.woken
+// await returns the calls that have ended, once there are enough or it has been woken. There may be none.
+func (in *inbox) await(enough int) []*call {
+	in.mu.Lock()
+	in.enough = enough
+	hasEnough := len(in.calls) >= enough
+	in.mu.Unlock()
+	if !hasEnough {
+		<-in.woken
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	ended := in.calls

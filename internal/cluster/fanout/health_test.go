@@ -59,7 +59,7 @@ func TestReplicasGoByStateAndThenTakeTurns(t *testing.T) {
 		for i, s := range states {
 			candidates = append(candidates, candidate{peer: &Peer{name: "abc"[i : i+1]}, state: s})
 		}
-		for _, peer := range order(candidates, rotation) {
+		for _, peer := range appendInOrder(nil, candidates, rotation) {
 			names += peer.name
 		}
 		return names

@@ -39,9 +39,9 @@ func (r *Route) appendCandidates(candidates []candidate, now time.Duration) []ca
 	return candidates
 }
 
-// order returns a shard's replicas in the order in which to ask them. The healthiest go first. Among those
+// appendInOrder appends a shard's replicas in the order in which to ask them. The healthiest go first. Among those
 // that are alike, the rotation says whose turn it is, and a slow one leaves some of its turns to the next.
-func order(byIndex []candidate, rotation uint64) []*Peer {
+func appendInOrder(peers []*Peer, byIndex []candidate, rotation uint64) []*Peer {
 	first := int(rotation % uint64(len(byIndex)))
 	var room [3]candidate // It keeps the usual replicas off the heap.
 	turns := append(append(room[:0], byIndex[first:]...), byIndex[:first]...)
@@ -49,9 +49,8 @@ func order(byIndex []candidate, rotation uint64) []*Peer {
 		turns[0], turns[1] = turns[1], turns[0]
 	}
 	slices.SortStableFunc(turns, func(a, b candidate) int { return cmp.Compare(a.state, b.state) })
-	peers := make([]*Peer, len(turns))
-	for i, c := range turns {
-		peers[i] = c.peer
+	for _, c := range turns {
+		peers = append(peers, c.peer)
 	}
 	return peers
 }

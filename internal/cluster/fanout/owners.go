@@ -25,7 +25,7 @@ const leastRange = wideRoutes / 2
 //
 // An owner is only a shortcut. Whatever it doesn't deliver, the gateway that has the search asks for directly, and
 // no verdict ever travels: a shard is missing only on that gateway's own evidence. Each process gets the very
-// request that it would get directly, and each scan comes back as it was. So an owner can cost time, but can't change an answer.
+// request that it would get directly, and the scans come back with all that the search can use of them. So an owner can cost time, but can't change an answer.
 // For the same reason nobody has to agree on the ranges. Any gateway serves any shards, and an old list or map costs only packets.
 //
 // Narrow requests, exports, fetches and lookups go directly, as do all requests of a lone gateway. See relay

@@ -183,7 +183,7 @@ func (c *wideCluster) search(t *testing.T, s Shards, view *wire.View) wideRound 
 	ctx, cancel := context.WithTimeout(t.Context(), roundTime)
 	defer cancel()
 	found, verdict := s.Search(ctx, &wire.SearchRequest{View: view, Shards: c.shards, Limit: 500, InlineBytes: 1 << 20}, 0)
-	round := wideRound{answered: found.Answered, late: verdict.Late, processes: len(found.Loads), work: found.Work.Candidates}
+	round := wideRound{answered: found.Answered, late: verdict.Late, processes: found.Processes(), work: found.Work.Candidates}
 	slices.SortFunc(found.Scans, func(a, b *wire.SearchResponse) int { return cmp.Compare(a.Answered[0], b.Answered[0]) })
 	for _, scan := range found.Scans {
 		round.scans = append(round.scans, string(slices.Concat(scan.Covered, scan.Hits[0].Key, scan.Hits[1].Key)))
@@ -359,7 +359,7 @@ func TestLongReaderListsReachEachOwnerOnce(t *testing.T) {
 	})
 }
 
-func TestAnOwnerPassesOnEveryHitAndOnlyTheLikelyFiles(t *testing.T) {
+func TestAnOwnerPassesOnTheHitsThatMayBeShownAndOnlyTheLikelyFiles(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		const limit = 10
 		c := newWideCluster()
@@ -375,7 +375,10 @@ func TestAnOwnerPassesOnEveryHitAndOnlyTheLikelyFiles(t *testing.T) {
 				}
 			}
 		}
-		require.ElementsMatch(t, c.shards[:48], hits)
+		require.Equal(t, c.shards[:limit], hits)
+		require.Len(t, answer.Scans, 1)
+		require.Equal(t, []byte{limit - 1}, answer.Scans[0].Covered)
+		require.ElementsMatch(t, c.shards[:48], answer.Scans[0].Answered)
 		require.ElementsMatch(t, c.shards[:Quota(limit, 48, 480)], withFiles)
 	})
 }

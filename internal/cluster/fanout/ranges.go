@@ -1,9 +1,7 @@
 package fanout
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -64,7 +62,7 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 	}
 	defer end()
 	found, _ := s.spread.search(ctx, s.spread.searchPlan(req, 0).forAnother(), req, req.Shards, all)
-	keepFirstFiles(found.Scans, int(Quota(req.Limit, len(req.Shards), all)))
+	found.Scans = condense(found.Scans, int(req.Limit), int(Quota(req.Limit, len(req.Shards), all)))
 	return &wire.PartScans{
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
@@ -76,18 +74,6 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 func foundIn(part *wire.PartScans) *Found {
 	slowest := Wait{Process: part.GetSlowestProcess(), Took: microseconds(part.GetSlowestUs()), Inside: microseconds(part.GetSlowestInsideUs())}
 	return &Found{Answered: part.GetAnswered(), Scans: part.GetScans(), Loads: part.GetLoads(), Slowest: slowest}
-}
-
-// keepFirstFiles drops the files of all but the first hits of some scans. The searcher fetches any that it shows after all.
-func keepFirstFiles(scans []*wire.SearchResponse, kept int) {
-	var hits []*wire.Hit
-	for _, scan := range scans {
-		hits = append(hits, scan.Hits...)
-	}
-	slices.SortFunc(hits, func(a, b *wire.Hit) int { return bytes.Compare(a.Key, b.Key) })
-	for _, hit := range hits[min(kept, len(hits)):] {
-		hit.File = nil
-	}
 }
 
 // Count implements wire.RangesServer.

@@ -72,6 +72,8 @@ type group struct {
 	route   *Route
 	shards  []uint32
 	untried []*Peer
+	// room holds untried, for the usual number of replicas.
+	room [3]*Peer
 	// unlinked has a peer for each time that it wasn't connected. It is tried again after all
 	// others, since it may have just restarted, or this gateway may have just woken.
 	unlinked []*Peer
@@ -93,11 +95,15 @@ type scatterer[Resp answer] struct {
 
 	inFlight map[*call]struct{}
 	answered bitset.BitSet
-	parts    []part[Resp]
+	// fresh lists the same shards, in the order of the parts.
+	fresh []uint32
+	parts []part[Resp]
 	// lateAfter is how long a call may take before it is hedged. It is zero while that isn't known: a
 	// query that is slow everywhere is left alone, as under load hedging would double it.
 	lateAfter  time.Duration
 	firstCalls int
+	// askedAgain says that some shards have had a second call.
+	askedAgain bool
 	// stuckFrom is the plan's lastChance.
 	stuckFrom time.Duration
 	// giveUpAfter is how long a peer may ignore a ping and still be waited for.
@@ -121,7 +127,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	var candidates []candidate
 	for _, g := range groups {
 		candidates = g.route.appendCandidates(candidates[:0], now)
-		g.untried = order(candidates, p.rotation)
+		g.untried = appendInOrder(g.room[:0], candidates, p.rotation)
 	}
 	s := &scatterer[Resp]{
 		plan:        p,
@@ -130,6 +136,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
 		departures:  batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
+		fresh:       make([]uint32, 0, len(shards)),
 		parts:       make([]part[Resp], 0, len(groups)),
 		giveUpAfter: maxGiveUpAfter,
 		stuckFrom:   p.lastChance(ctx),
@@ -170,7 +177,7 @@ func (s *scatterer[Resp]) gather(ctx context.Context) {
 	stop := context.AfterFunc(ctx, s.inbox.wake)
 	defer stop()
 	for ctx.Err() == nil && s.waiting() {
-		for _, c := range s.inbox.await() {
+		for _, c := range s.inbox.await(s.enoughAnswers()) {
 			s.receive(c)
 		}
 		if clock() >= s.reviewAt && ctx.Err() == nil {
@@ -178,6 +185,15 @@ func (s *scatterer[Resp]) gather(ctx context.Context) {
 			s.reviewIn(s.hedge / 2)
 		}
 	}
+}
+
+// enoughAnswers returns how many answers to take at once. Waking for each would cost a wide request more than reading it does.
+// While only first calls are in flight, every one is needed, and none is late before half have answered.
+func (s *scatterer[Resp]) enoughAnswers() int {
+	if s.departures == nil || s.askedAgain {
+		return 1
+	}
+	return (len(s.inFlight) + 1) / 2
 }
 
 func (s *scatterer[Resp]) reviewIn(wait time.Duration) {
@@ -190,7 +206,7 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 	const usualShardsPerRoute = 4
 	groups := make([]*group, 0, len(shards)/usualShardsPerRoute)
 	byRoute := make(map[*Route]*group, cap(groups))
-	for route, run := range spread.runs(slices.Clone(shards)) {
+	for route, run := range spread.runs(shards) {
 		if route == nil {
 			continue
 		}
@@ -209,23 +225,28 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 
 // launch asks each group's next peer, with one call for all groups that share it. The calls leave after a wait.
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
-	calls := make(map[*Peer]*call, len(groups))
+	s.askedAgain = s.firstCalls > 0
+	calls, byPeer := make([]call, 0, len(groups)), make(map[*Peer]*call, len(groups))
 	began, departure := clock()+wait, time.Now().Add(wait)
-	for _, g := range groups {
+	for i, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
 		}
 		peer := g.untried[0]
 		g.untried = g.untried[1:]
-		c := calls[peer]
+		c := byPeer[peer]
 		if c == nil {
-			c = &call{peer: peer, began: began, hadServed: peer.read().served}
-			calls[peer] = c
+			// It shares both lists, which are cut to their lengths so that nothing is appended in place.
+			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began, hadServed: peer.read().served})
+			c = &calls[len(calls)-1]
+			byPeer[peer] = c
+		} else {
+			c.groups, c.shards = append(c.groups, g), append(c.shards, g.shards...)
 		}
-		c.groups, c.shards = append(c.groups, g), append(c.shards, g.shards...)
 		c.Insist = c.Insist || slices.Contains(g.unlinked, peer)
 	}
-	for _, c := range calls {
+	for i := range calls {
+		c := &calls[i]
 		if wait > 0 && !c.Insist {
 			c.Departure = departure
 		}
@@ -270,6 +291,16 @@ func (s *scatterer[Resp]) abandon() {
 
 func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
 
+// unanswered leaves its argument as it is, since calls share it.
+func (s *scatterer[Resp]) unanswered(shards []uint32) (rest []uint32) {
+	for _, shard := range shards {
+		if !s.isAnswered(shard) {
+			rest = append(rest, shard)
+		}
+	}
+	return rest
+}
+
 // finish handles a call that has returned, and asks other peers for the shards that it left unanswered.
 func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 	if c.err != nil && s.ctx.Err() != nil {
@@ -284,7 +315,7 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 	}
 	var again []*group
 	for _, g := range c.groups {
-		g.shards = slices.DeleteFunc(g.shards, s.isAnswered)
+		g.shards = s.unanswered(g.shards)
 		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
 		if len(g.shards) > 0 {
 			g.noteLack(c.peer, c.err, c.took)
@@ -322,14 +353,14 @@ func (g *group) tries(peer *Peer) int {
 
 // take keeps a call's answer, if it is the first for any shard.
 func (s *scatterer[Resp]) take(c *call, resp Resp) {
-	answered := resp.GetAnswered()
-	fresh := make([]uint32, 0, len(answered))
-	for _, shard := range answered {
+	before := len(s.fresh)
+	for _, shard := range resp.GetAnswered() {
 		if !s.isAnswered(shard) {
 			s.answered.Set(uint(shard))
-			fresh = append(fresh, shard)
+			s.fresh = append(s.fresh, shard)
 		}
 	}
+	fresh := slices.Clip(s.fresh[before:])
 	if len(fresh) == 0 {
 		return
 	}

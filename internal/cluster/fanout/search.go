@@ -15,8 +15,7 @@ type Found struct {
 	// Scans each say how far some of those shards were searched. Twins may both have scanned a shard.
 	Scans []*wire.SearchResponse
 	Work  *wire.Work
-	// Loads holds what each process that answered said of its cores.
-	Loads []*wire.Load
+	Loads *wire.Loads
 	// Slowest is the call that took longest.
 	Slowest Wait
 }
@@ -37,7 +36,9 @@ func (f *Found) GetWork() *wire.Work { return f.Work }
 func (f *Found) add(other *Found) {
 	f.Answered = append(f.Answered, other.Answered...)
 	f.Scans = append(f.Scans, other.Scans...)
-	f.Loads = append(f.Loads, other.Loads...)
+	f.Loads.Cores += other.Loads.GetCores()
+	f.Loads.FrontWaitsUs = append(f.Loads.FrontWaitsUs, other.Loads.GetFrontWaitsUs()...)
+	f.Loads.BehindWaitsUs = append(f.Loads.BehindWaitsUs, other.Loads.GetBehindWaitsUs()...)
 	for _, scan := range other.Scans {
 		f.Work.Add(scan.Work)
 	}
@@ -46,8 +47,42 @@ func (f *Found) add(other *Found) {
 	}
 }
 
+// newFound has room for the answers of so many shards and processes.
+func newFound(shards, processes int) *Found {
+	return &Found{
+		Answered: make([]uint32, 0, shards), Work: &wire.Work{},
+		Loads: &wire.Loads{FrontWaitsUs: make([]uint64, 0, processes), BehindWaitsUs: make([]uint64, 0, processes)},
+	}
+}
+
+// addProcess is add for the answer of one process.
+func (f *Found) addProcess(p part[*wire.Scans]) {
+	load := p.resp.Load
+	f.Answered = append(f.Answered, p.fresh...)
+	f.Scans = append(f.Scans, p.resp.List...)
+	for _, scan := range p.resp.List {
+		f.Work.Add(scan.Work)
+	}
+	f.Loads.Cores += load.GetCores()
+	f.Loads.FrontWaitsUs = append(f.Loads.FrontWaitsUs, load.GetFrontWaitUs())
+	f.Loads.BehindWaitsUs = append(f.Loads.BehindWaitsUs, load.GetBehindWaitUs())
+	inside := microseconds(load.GetHandlerUs())
+	insideSeconds.Observe(inside.Seconds())
+	outsideSeconds.Observe((p.took - inside).Seconds())
+	if p.took >= f.Slowest.Took {
+		f.Slowest = Wait{Process: p.peer.name, Took: p.took, Inside: inside}
+	}
+}
+
+// Processes counts those that answered.
+func (f *Found) Processes() int { return len(f.Loads.GetFrontWaitsUs()) }
+
 func mergeFound(parts []*Found) *Found {
-	merged := &Found{Work: &wire.Work{}}
+	shards, processes := 0, 0
+	for _, part := range parts {
+		shards, processes = shards+len(part.Answered), processes+part.Processes()
+	}
+	merged := newFound(shards, processes)
 	for _, part := range parts {
 		merged.add(part)
 	}
@@ -68,23 +103,19 @@ func (s *Spread) searchPlan(req *wire.SearchRequest, patience Patience) plan {
 
 // search asks some shards, of so many in all that the request's limits are for.
 func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, shards []uint32, all int) (*Found, Verdict) {
+	narrowed := &wire.SearchRequest{}
 	parts, verdict := scatter(ctx, s, p, shards, question[*wire.Scans]{
 		method: wire.Shards_Search_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.Scans],
 		request: func(view *wire.View, shards []uint32) mux.Message {
-			part := narrow(req, shards, all)
-			part.View = view
-			return part
+			narrowInto(narrowed, req, shards, all)
+			narrowed.View = view
+			return narrowed
 		},
 	})
-	found := &Found{Work: &wire.Work{}, Answered: make([]uint32, 0, len(shards)), Loads: make([]*wire.Load, 0, len(parts))}
+	found := newFound(len(shards), len(parts))
+	found.Scans = make([]*wire.SearchResponse, 0, len(parts))
 	for _, part := range parts {
-		inside := time.Duration(part.resp.Load.GetHandlerUs()) * time.Microsecond
-		insideSeconds.Observe(inside.Seconds())
-		outsideSeconds.Observe((part.took - inside).Seconds())
-		found.add(&Found{
-			Answered: part.fresh, Scans: part.resp.List, Loads: []*wire.Load{part.resp.Load},
-			Slowest: Wait{Process: part.peer.name, Took: part.took, Inside: inside},
-		})
+		found.addProcess(part)
 	}
 	return found, verdict
 }
@@ -104,7 +135,13 @@ func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
 
 // narrow is Narrow for a request whose limits are for so many shards in all.
 func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchRequest {
-	part := &wire.SearchRequest{
+	part := &wire.SearchRequest{}
+	narrowInto(part, req, shards, all)
+	return part
+}
+
+func narrowInto(part, req *wire.SearchRequest, shards []uint32, all int) {
+	*part = wire.SearchRequest{
 		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), all),
 		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs, Brief: req.Brief,
@@ -112,7 +149,7 @@ func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchReque
 		Detail: req.Detail, CountOversized: req.CountOversized,
 	}
 	if len(req.Resume) == 0 {
-		return part
+		return
 	}
 	part.Resume = map[uint32][]byte{}
 	for _, shard := range shards {
@@ -120,5 +157,4 @@ func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchReque
 			part.Resume[shard] = key
 		}
 	}
-	return part
 }

@@ -99,7 +99,8 @@ type judgement struct {
 func (p *page) progress(found *fanout.Found) cost.Progress {
 	now := cost.Progress{
 		Spent: cost.Charged(&p.work) - p.probeWork, Remaining: microseconds(found.Work.GetRemainingUs()), Doubtful: microseconds(found.Work.GetDoubtfulUs()),
-		Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
+		Shards: len(p.scans), Wanted: p.limit + 1,
+		Hits: min(len(p.hits), p.limit+1), // Owners of ranges leave out some of those beyond.
 	}
 	for _, s := range p.scans {
 		if s.asked || s.done { // A shard that is missing will take no work.
@@ -123,8 +124,8 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 		if scan.OutOfBudget {
 			p.stoppedScans++
 		}
-		if spent := time.Duration(scan.Work.GetIndexNs()); spent > cost.Brief(len(scan.Answered)) {
-			p.uncharged += spent
+		if !cost.IsBrief(scan.Work.GetIndexNs(), len(scan.Answered)) {
+			p.uncharged += time.Duration(scan.Work.GetIndexNs())
 		}
 	}
 	return now

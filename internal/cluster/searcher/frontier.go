@@ -48,6 +48,10 @@ func newFrontier(limit int, shards []uint32, after []byte) frontier {
 }
 
 func (f *frontier) scanOf(shard uint32) *shardScan {
+	// Most searches are of all shards, whose numbers have no gaps.
+	if i := int(shard - f.scans[0].shard); i < len(f.scans) && f.scans[i].shard == shard {
+		return &f.scans[i]
+	}
 	i, _ := slices.BinarySearchFunc(f.scans, shard, func(s shardScan, shard uint32) int { return cmp.Compare(s.shard, shard) })
 	return &f.scans[i]
 }

@@ -139,26 +139,23 @@ func (j *job) lose(shards *roaring.Bitmap) {
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
 	req.View = d.stepView(j.begin.View)
 	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
-	d.charged += time.Duration(len(found.Loads))*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
+	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
 	return found, missing, err
 }
 
 // report tells the gateway's queue what the shards said of their cores.
 func (j *job) report(found *fanout.Found) {
-	var cores float64
-	var frontWaits, behindWaits []time.Duration
-	for _, load := range found.Loads {
-		cores += load.GetCores()
-		frontWait := microseconds(load.GetFrontWaitUs())
-		frontWaits = append(frontWaits, frontWait)
-		behindWaits = append(behindWaits, frontWait+microseconds(load.GetBehindWaitUs()))
-	}
-	if cores == 0 || len(found.Answered) == 0 {
+	loads := found.Loads
+	if loads.GetCores() == 0 || len(found.Answered) == 0 {
 		return
 	}
 	cluster := j.begin.Cluster
-	coresPerReplica := cores / float64(len(found.Answered))
+	frontWaits, behindWaits := slices.Clone(loads.FrontWaitsUs), slices.Clone(loads.BehindWaitsUs)
+	for i, frontWait := range frontWaits {
+		behindWaits[i] += frontWait
+	}
+	coresPerReplica := loads.Cores / float64(len(found.Answered))
 	j.Queue.Report(admit.Load{
 		Cores:     coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
@@ -167,9 +164,9 @@ func (j *job) report(found *fanout.Found) {
 
 func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }
 
-func median(waits []time.Duration) time.Duration {
-	slices.Sort(waits)
-	return waits[len(waits)/2]
+func median(waitsUs []uint64) time.Duration {
+	slices.Sort(waitsUs)
+	return microseconds(waitsUs[len(waitsUs)/2])
 }
 
 func (j *job) want(id []byte) *wire.Want {

@@ -27,7 +27,7 @@ type Call struct {
 
 // Caller makes calls to one peer. A search makes hundreds, and a goroutine for each would cost as much as its packets do.
 type Caller interface {
-	// Start never waits. The call's Done is called once, unless the call is abandoned first.
+	// Start never waits, and has encoded the request when it returns. The call's Done is called once, unless the call is abandoned first.
 	Start(*Call)
 	// Abandon cancels a call, unless it is done.
 	Abandon(*Call)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -20,9 +22,10 @@ type caller struct {
 func (c *caller) Start(call *mux.Call) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancels.Store(call, cancel)
+	request := proto.Clone(call.Request.(proto.Message))
 	go func() {
 		defer cancel()
-		answer, err := c.ask(ctx, call.Request)
+		answer, err := c.ask(ctx, request)
 		_, wanted := c.cancels.LoadAndDelete(call)
 		switch {
 		case !wanted:
@@ -41,7 +44,7 @@ func (c *caller) Abandon(call *mux.Call) {
 	}
 }
 
-func (c *caller) ask(ctx context.Context, request mux.Message) (interface{ MarshalVT() ([]byte, error) }, error) {
+func (c *caller) ask(ctx context.Context, request proto.Message) (interface{ MarshalVT() ([]byte, error) }, error) {
 	switch req := request.(type) {
 	case *wire.SearchRequest:
 		return c.fake.Search(ctx, req)
