@@ -11,6 +11,11 @@ const (
 	wideRoutes  = 48
 	gapPerRoute = 250 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
+	// Early hedges leave at multiples of hedgeStep, so that those of one departure's searches share a packet.
+	hedgeStep = time.Millisecond
+	// They may add half as many packets as departures have. What is saved covers a departure's calls to a few machines that stall.
+	earlyHedgeEvery  = 2 * gapPerRoute
+	savedEarlyHedges = 200
 )
 
 // departures batches a gateway's wide requests, and the parts of them. A lone request leaves at once. Those that come soon after it
@@ -23,6 +28,8 @@ type departures struct {
 	// count numbers the departures, and routes counts those that the latest goes to.
 	count  uint64
 	routes int
+	// hedgesPaidUntil is when the budget of early hedges will be full again.
+	hedgesPaidUntil time.Duration
 }
 
 // next returns how long a request is to wait, and the rotation that all in its departure share.
@@ -44,9 +51,19 @@ func (d *departures) next(groups []*group) (wait time.Duration, rotation uint64)
 	return d.last - now, d.count
 }
 
-// pending returns how long it is until a departure that requests are waiting for, or zero if there is none.
-func (d *departures) pending() time.Duration {
+// forHedges returns how long so many hedges are to wait.
+//
+// A search waits for its slowest call, so a hedge that waited for the next departure would add most of a gap to it. But
+// hedges grow with the searches, and packets must not. So they go early only within a budget, and otherwise with the departure.
+func (d *departures) forHedges(calls int) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return max(0, d.last-clock())
+	now := clock()
+	departure, early := max(0, d.last-now), hedgeStep-now%hedgeStep
+	paidUntil := max(d.hedgesPaidUntil, now) + time.Duration(calls)*earlyHedgeEvery
+	if departure <= early || paidUntil > now+savedEarlyHedges*earlyHedgeEvery {
+		return departure
+	}
+	d.hedgesPaidUntil = paidUntil
+	return early
 }

@@ -28,3 +28,24 @@ func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 		require.Equal(t, []any{time.Duration(0), 4}, next(2*gap))
 	})
 }
+
+func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		var d departures
+		require.Zero(t, d.forHedges(1), "no departure is pending")
+		const far = time.Hour
+		d.last = clock() + far
+		early := 0
+		for range time.Second / hedgeStep {
+			for range 10 {
+				if wait := d.forHedges(1); wait <= hedgeStep {
+					early++
+				} else {
+					require.Equal(t, d.last-clock(), wait)
+				}
+			}
+			time.Sleep(hedgeStep)
+		}
+		require.InDelta(t, int(savedEarlyHedges+time.Second/earlyHedgeEvery), early, 2)
+	})
+}

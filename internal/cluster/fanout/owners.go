@@ -37,6 +37,8 @@ type Owners struct {
 	dial  func(address string) wire.RangesClient
 	// races bounds the parts that are run here as well because their owners are late. Each request earns for it.
 	races hedge.Budget
+	// roster is nil before the first List.
+	roster atomic.Pointer[roster]
 
 	// mu also guards each owner's standing.
 	mu sync.Mutex
@@ -134,6 +136,13 @@ func (o *Owners) countWith(u use) (owners int) {
 }
 
 func (o *Owners) publish() {
+	r := &roster{gateways: o.gateways}
+	for i, other := range o.gateways {
+		if other == nil || other.standing.use == inUse {
+			r.inUse = append(r.inUse, i)
+		}
+	}
+	o.roster.Store(r)
 	bypassedOwners.Set(float64(o.countWith(bypassedAsSlow) + o.countWith(bypassedAsFailed)))
 }
 
@@ -143,45 +152,45 @@ type portion struct {
 	shards []uint32
 }
 
-// cut divides a request's shards by range. It returns nil if the request is to go directly.
-func (o *Owners) cut(view *wire.View, shards []uint32) []portion {
-	o.mu.Lock()
-	gateways := o.gateways
-	o.mu.Unlock()
-	if len(gateways) < 2 || len(shards) < wideRoutes || view.Background || !o.hasMap() {
-		return nil
+// division is a request's shards by who is to ask for them.
+type division struct {
+	portions []portion
+	// forgone is what the owners that are bypassed would have had. The portions have those shards too.
+	forgone []portion
+}
+
+func addTo(portions []portion, to *owner, shards []uint32) []portion {
+	i := slices.IndexFunc(portions, func(p portion) bool { return p.owner == to })
+	if i < 0 {
+		i = len(portions)
+		portions = append(portions, portion{owner: to})
 	}
-	var portions []portion
-	routes := 0
-	for route, run := range o.runs(shards) {
-		routes++
-		to := ownerOf(route, gateways)
-		i := slices.IndexFunc(portions, func(p portion) bool { return p.owner == to })
-		if i < 0 {
-			i = len(portions)
-			portions = append(portions, portion{owner: to})
-		}
-		portions[i].shards = append(portions[i].shards, run...)
-	}
-	if routes < wideRoutes {
-		return nil
-	}
+	portions[i].shards = append(portions[i].shards, shards...)
 	return portions
 }
 
-// ownerOf returns nil for a route of this gateway's range. So it does for one that seems lost, which would only come back from its owner.
-func ownerOf(route *Route, gateways []*owner) *owner {
-	if route == nil || route.seemsGone() {
-		return nil
+// cut divides a request's shards by range. It returns false if the request is to go directly.
+func (o *Owners) cut(view *wire.View, shards []uint32) (d division, isWide bool) {
+	r := o.roster.Load()
+	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || view.Background || !o.hasMap() {
+		return d, false
 	}
-	ranges := min(len(gateways), route.of/leastRange)
-	return gateways[route.index*ranges/route.of]
+	routes := 0
+	for route, run := range o.runs(shards) {
+		routes++
+		to, bypassed := r.ownerOf(route)
+		d.portions = addTo(d.portions, to, run)
+		if bypassed != nil {
+			d.forgone = addTo(d.forgone, bypassed, run)
+		}
+	}
+	return d, routes >= wideRoutes
 }
 
 // Search implements Shards.
 func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
-	portions := o.cut(req.View, req.Shards)
-	if portions == nil {
+	parts, isWide := o.cut(req.View, req.Shards)
+	if !isWide {
 		return o.Spread.Search(ctx, req, patience)
 	}
 	views := newViews(req.View)
@@ -203,14 +212,14 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 		}
 		return foundIn(scans), err
 	}
-	answers, verdict := r.run(ctx, portions)
+	answers, verdict := r.run(ctx, parts)
 	return mergeFound(answers), verdict
 }
 
 // Count implements Shards.
 func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Patience) (*wire.CountResponse, Verdict) {
-	portions := o.cut(req.View, req.Shards)
-	if portions == nil {
+	parts, isWide := o.cut(req.View, req.Shards)
+	if !isWide {
 		return o.Spread.Count(ctx, req, patience)
 	}
 	views := newViews(req.View)
@@ -223,6 +232,6 @@ func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Pat
 			return to.client.Count(ctx, narrowCount(req, view, shards))
 		})
 	}
-	answers, verdict := r.run(ctx, portions)
+	answers, verdict := r.run(ctx, parts)
 	return MergeCounts(answers), verdict
 }

@@ -336,6 +336,21 @@ func TestAnOwnerThatHasRecoveredGetsItsRangeBack(t *testing.T) {
 	})
 }
 
+func TestTheOtherOwnersShareTheRangeOfOneThatIsBypassed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		kill(&c.gateways[1].in)
+		c.traffic(t, time.Second)
+		for i := range c.gateways {
+			c.gateways[i].calls.Store(0)
+		}
+		searches := len(c.traffic(t, time.Second))
+		for _, i := range []int{0, 2, 3} {
+			require.EqualValues(t, searches*widePairs/(wideGateways-1), c.gateways[i].calls.Load(), "gateway %d", i)
+		}
+	})
+}
+
 func TestSlowOwnersDoNotBringBackDirectCalls(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// A part is late once it has taken longFactor times as long as its request's median part, and at least leastLatePart.
-	// Running it here takes a departure and a call, so that wouldn't beat an owner that stalls for less.
-	leastLatePart = 50 * time.Millisecond
+	// A part is late once it has taken some times as long as its request's median part, as a call is, and at least leastLatePart.
+	// A sound one may take that long, with the wait for its departure.
+	leastLatePart = longestGap
 	// Until there is a median, a part with little work is late after surelyLatePart. That leaves a search of the default timeout the
 	// time to find out which shards are missing, even if most parts wait for some.
 	surelyLatePart = 200 * time.Millisecond
 	// reviewPartsEvery is how often a part that has taken that long is looked at again.
-	reviewPartsEvery = 10 * time.Millisecond
+	reviewPartsEvery = 5 * time.Millisecond
 	// savedRaces covers the parts that are in flight when an owner stalls.
 	savedRaces = 20
 	// trialTimeout is longer than any trial that passes.
@@ -53,7 +53,8 @@ type delivery[A response] struct {
 	verdict Verdict
 }
 
-func (r *relay[A]) run(ctx context.Context, portions []portion) (answers []A, verdict Verdict) {
+func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdict Verdict) {
+	portions := parts.portions
 	r.began, r.lastChance = clock(), r.plan.lastChance(ctx)
 	r.plan.isPart = true
 	if r.plan.work == 0 {
@@ -64,13 +65,17 @@ func (r *relay[A]) run(ctx context.Context, portions []portion) (answers []A, ve
 	for _, p := range portions {
 		go func() { deliveries <- r.deliver(ctx, p) }()
 	}
+	for _, p := range parts.forgone {
+		bypassedParts.Inc()
+		r.beginTrial(ctx, p)
+	}
 	for ended := range len(portions) {
 		d := <-deliveries
 		r.anyEnded.Store(true)
 		partSeconds.Observe((clock() - r.began).Seconds())
 		answers, verdict.Late = append(answers, d.answers...), append(verdict.Late, d.verdict.Late...)
 		if isMedian := ended == (len(portions)-1)/2; isMedian {
-			r.lateAfter.Store(int64(max(leastLatePart, longFactor*(clock()-r.began))))
+			r.lateAfter.Store(int64(max(leastLatePart, r.plan.lateFactor()*(clock()-r.began))))
 		}
 	}
 	roundSeconds.Observe((clock() - r.began).Seconds())
@@ -89,20 +94,15 @@ func (r *relay[A]) isBypassed(o *owner) bool {
 }
 
 func (r *relay[A]) deliver(ctx context.Context, p portion) delivery[A] {
-	switch {
-	case p.owner == nil:
-	case r.isBypassed(p.owner):
-		bypassedParts.Inc()
-		r.beginTrial(ctx, p)
-	default:
-		sentParts.Inc()
-		return r.deliverByOwner(ctx, p)
+	if p.owner == nil {
+		return r.deliverDirectly(ctx, r.plan, p.shards)
 	}
-	return r.deliverDirectly(ctx, p.shards)
+	sentParts.Inc()
+	return r.deliverByOwner(ctx, p)
 }
 
-func (r *relay[A]) deliverDirectly(ctx context.Context, shards []uint32) delivery[A] {
-	answer, verdict := r.direct(ctx, r.plan, shards)
+func (r *relay[A]) deliverDirectly(ctx context.Context, by plan, shards []uint32) delivery[A] {
+	answer, verdict := r.direct(ctx, by, shards)
 	return delivery[A]{[]A{answer}, verdict}
 }
 
@@ -172,7 +172,7 @@ func (r *relay[A]) complete(ctx context.Context, p portion, got reply[A]) delive
 	if got.err == nil {
 		r.pingReplicas(rest)
 	}
-	d := r.deliverDirectly(ctx, rest)
+	d := r.deliverDirectly(ctx, r.plan, rest)
 	if foundMore := len(d.answers[0].GetAnswered()) > 0; foundMore {
 		r.judgeBeaten(p.owner)
 	}
@@ -202,7 +202,10 @@ func isOwnersFault(err error) bool {
 func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A]) delivery[A] {
 	racedParts.Inc()
 	own := make(chan delivery[A], 1)
-	go func() { own <- r.deliverDirectly(ctx, p.shards) }()
+	// Races are few, and this one has waited long enough. It would also stretch the gap after its departure.
+	atOnce := r.plan
+	atOnce.isPart, atOnce.mayDepart = false, false
+	go func() { own <- r.deliverDirectly(ctx, atOnce, p.shards) }()
 	for {
 		select {
 		case got := <-replies:

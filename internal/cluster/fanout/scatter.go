@@ -58,6 +58,14 @@ type plan struct {
 	patience          Patience
 }
 
+// lateFactor returns how many times as long as the median a call or a part may take.
+func (p plan) lateFactor() time.Duration {
+	if p.brief {
+		return briefFactor
+	}
+	return longFactor
+}
+
 // lastChance returns when a call that may be stuck is hedged, counted from its beginning.
 func (p plan) lastChance(ctx context.Context) time.Duration {
 	deadline, ok := ctx.Deadline()
@@ -376,21 +384,20 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 
 // setLateAfter works out from the median call's time when the others are late.
 func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
+	least := s.hedge
 	if s.brief {
-		s.lateAfter = max(leastLate, briefFactor*median)
-	} else {
-		s.lateAfter = max(s.hedge, longFactor*median)
+		least = leastLate
 	}
+	s.lateAfter = max(least, s.lateFactor()*median)
 	s.reviewIn(min(s.lateAfter-median, s.hedge))
 }
 
 // hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
 func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
-	var wait, usualQuiet time.Duration
+	var usualQuiet time.Duration
 	if s.departures != nil {
-		// The next departure goes to the twins anyway. And a process says nothing between the departures that go to it.
-		wait, usualQuiet = s.departures.pending(), 2*longestGap
+		usualQuiet = 2 * longestGap // A process says nothing between the departures that go to it.
 	}
 	now := clock()
 	for c := range s.inFlight {
@@ -416,6 +423,10 @@ func (s *scatterer[Resp]) hedgeLate() {
 	}
 	if len(late) == 0 {
 		return
+	}
+	var wait time.Duration
+	if s.departures != nil {
+		wait = s.departures.forHedges(len(late))
 	}
 	before := len(s.inFlight)
 	s.launch(late, wait)

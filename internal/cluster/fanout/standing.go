@@ -22,8 +22,8 @@ const (
 
 var useNews = map[use]string{
 	inUse:            "answers in time again, and gets back its range of shards",
-	bypassedAsSlow:   "is slow, so this one asks its range of shards directly",
-	bypassedAsFailed: "has failed or fallen silent, so this one asks its range of shards directly",
+	bypassedAsSlow:   "is slow, so this one has the rest ask its range of shards",
+	bypassedAsFailed: "has failed or fallen silent, so this one has the rest ask its range of shards",
 }
 
 // standing is one gateway's opinion of an owner. It does no I/O, and reads no clock.
@@ -33,8 +33,8 @@ var useNews = map[use]string{
 //	bypassedAsFailed --delivers a trial--------> bypassedAsSlow if it can be spared, and otherwise inUse
 //	bypassedAsSlow   --timely trials running---> inUse
 //
-// The gateway does a bypassed owner's parts itself. Now and then it sends the owner one as well, as a trial that nobody waits for.
-// Few owners that deliver at all can be spared. If many are slow, the cluster is busy, and direct calls would keep it so.
+// The other owners share a bypassed owner's range. Now and then it is sent its part as well, as a trial that nobody waits for.
+// Few owners that deliver at all can be spared. If many are slow, the cluster is busy, and the rest would be busier still.
 type standing struct {
 	use use
 	// streak counts the races that it has lost running, or while it is bypassed the trials that it has passed.
