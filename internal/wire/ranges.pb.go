@@ -267,10 +267,11 @@ const file_ranges_proto_rawDesc = "" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
 	"\x0efront_waits_us\x18\x02 \x03(\x04R\ffrontWaitsUs\x12&\n" +
-	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\x89\x01\n" +
+	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\xbe\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
-	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x12 \n" +
+	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
+	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x12 \n" +
 	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
@@ -293,8 +294,10 @@ var file_ranges_proto_goTypes = []any{
 	(*SearchRequest)(nil),  // 3: spur.SearchRequest
 	(*SearchResponse)(nil), // 4: spur.SearchResponse
 	(*CountRequest)(nil),   // 5: spur.CountRequest
-	(*Empty)(nil),          // 6: spur.Empty
-	(*CountResponse)(nil),  // 7: spur.CountResponse
+	(*LookupRequest)(nil),  // 6: spur.LookupRequest
+	(*Empty)(nil),          // 7: spur.Empty
+	(*CountResponse)(nil),  // 8: spur.CountResponse
+	(*LookupResponse)(nil), // 9: spur.LookupResponse
 }
 var file_ranges_proto_depIdxs = []int32{
 	3, // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
@@ -302,12 +305,14 @@ var file_ranges_proto_depIdxs = []int32{
 	2, // 2: spur.PartScans.loads:type_name -> spur.Loads
 	0, // 3: spur.Ranges.Search:input_type -> spur.SearchPart
 	5, // 4: spur.Ranges.Count:input_type -> spur.CountRequest
-	6, // 5: spur.Ranges.Ping:input_type -> spur.Empty
-	1, // 6: spur.Ranges.Search:output_type -> spur.PartScans
-	7, // 7: spur.Ranges.Count:output_type -> spur.CountResponse
-	6, // 8: spur.Ranges.Ping:output_type -> spur.Empty
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
+	6, // 5: spur.Ranges.Lookup:input_type -> spur.LookupRequest
+	7, // 6: spur.Ranges.Ping:input_type -> spur.Empty
+	1, // 7: spur.Ranges.Search:output_type -> spur.PartScans
+	8, // 8: spur.Ranges.Count:output_type -> spur.CountResponse
+	9, // 9: spur.Ranges.Lookup:output_type -> spur.LookupResponse
+	7, // 10: spur.Ranges.Ping:output_type -> spur.Empty
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Ranges_Search_FullMethodName = "/spur.Ranges/Search"
 	Ranges_Count_FullMethodName  = "/spur.Ranges/Count"
+	Ranges_Lookup_FullMethodName = "/spur.Ranges/Lookup"
 	Ranges_Ping_FullMethodName   = "/spur.Ranges/Ping"
 )
 
@@ -34,6 +35,7 @@ const (
 type RangesClient interface {
 	Search(ctx context.Context, in *SearchPart, opts ...grpc.CallOption) (*PartScans, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
@@ -65,6 +67,16 @@ func (c *rangesClient) Count(ctx context.Context, in *CountRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *rangesClient) Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookupResponse)
+	err := c.cc.Invoke(ctx, Ranges_Lookup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rangesClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -83,6 +95,7 @@ func (c *rangesClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOpt
 type RangesServer interface {
 	Search(context.Context, *SearchPart) (*PartScans, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	Ping(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedRangesServer()
 }
@@ -99,6 +112,9 @@ func (UnimplementedRangesServer) Search(context.Context, *SearchPart) (*PartScan
 }
 func (UnimplementedRangesServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedRangesServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
 }
 func (UnimplementedRangesServer) Ping(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
@@ -160,6 +176,24 @@ func _Ranges_Count_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ranges_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangesServer).Lookup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ranges_Lookup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangesServer).Lookup(ctx, req.(*LookupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ranges_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -192,6 +226,10 @@ var Ranges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Ranges_Count_Handler,
+		},
+		{
+			MethodName: "Lookup",
+			Handler:    _Ranges_Lookup_Handler,
 		},
 		{
 			MethodName: "Ping",

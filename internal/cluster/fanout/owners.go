@@ -20,7 +20,7 @@ const leastRange = wideRoutes / 2
 //
 // If each gateway asked every process itself, its packets would grow with both its searches and the cluster's
 // width, and more gateways would only leave fewer searches to share a packet. So the routes are cut, in their order,
-// into one range for each gateway, which is that range's owner. A wide search or count is cut into a part for each range.
+// into one range for each gateway, which is that range's owner. A wide search, count or lookup is cut into a part for each range.
 // An owner gets the parts of all gateways' searches, and its departures carry many of them to few processes.
 //
 // An owner is only a shortcut. Whatever it doesn't deliver, the gateway that has the search asks for directly, and
@@ -28,7 +28,7 @@ const leastRange = wideRoutes / 2
 // request that it would get directly, and the scans come back with all that the search can use of them. So an owner can cost time, but can't change an answer.
 // For the same reason nobody has to agree on the ranges. Any gateway serves any shards, and an old list or map costs only packets.
 //
-// Narrow requests, exports, fetches and lookups go directly, as do all requests of a lone gateway. See relay
+// Narrow requests, exports, fetches and lookups of text go directly, as do all requests of a lone gateway. See relay
 // for the course of one part, standing for when an owner is bypassed, and RangeServer for the owner's side.
 type Owners struct {
 	*Spread
@@ -170,9 +170,9 @@ func addTo(portions []portion, to *owner, shards []uint32) []portion {
 }
 
 // cut divides a request's shards by range. It returns false if the request is to go directly.
-func (o *Owners) cut(view *wire.View, shards []uint32) (d division, isWide bool) {
+func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 	r := o.roster.Load()
-	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || view.Background || !o.hasMap() {
+	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || !mayShare || !o.hasMap() {
 		return d, false
 	}
 	routes := 0
@@ -189,7 +189,7 @@ func (o *Owners) cut(view *wire.View, shards []uint32) (d division, isWide bool)
 
 // Search implements Shards.
 func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
-	parts, isWide := o.cut(req.View, req.Shards)
+	parts, isWide := o.cut(req.Shards, !req.View.Background)
 	if !isWide {
 		return o.Spread.Search(ctx, req, patience)
 	}
@@ -218,7 +218,7 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 
 // Count implements Shards.
 func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Patience) (*wire.CountResponse, Verdict) {
-	parts, isWide := o.cut(req.View, req.Shards)
+	parts, isWide := o.cut(req.Shards, !req.View.Background)
 	if !isWide {
 		return o.Spread.Count(ctx, req, patience)
 	}
@@ -234,4 +234,22 @@ func (o *Owners) Count(ctx context.Context, req *wire.CountRequest, patience Pat
 	}
 	answers, verdict := r.run(ctx, parts)
 	return MergeCounts(answers), verdict
+}
+
+// Lookup implements Shards.
+func (o *Owners) Lookup(ctx context.Context, req *wire.LookupRequest, patience Patience) (*wire.LookupResponse, Verdict) {
+	parts, isWide := o.cut(wire.ShardsOf(req.Wants), mayShareTheWay(req))
+	if !isWide {
+		return o.Spread.Lookup(ctx, req, patience)
+	}
+	wants := byShard(req.Wants)
+	r := &relay[*wire.LookupResponse]{Owners: o, plan: o.lookupPlan(req, patience)}
+	r.direct = func(ctx context.Context, p plan, shards []uint32) (*wire.LookupResponse, Verdict) {
+		return o.lookUp(ctx, p, req, wants, shards)
+	}
+	r.askOwner = func(ctx context.Context, to *owner, shards []uint32) (*wire.LookupResponse, error) {
+		return to.client.Lookup(ctx, NarrowLookup(req, wants.of(shards)))
+	}
+	answers, verdict := r.run(ctx, parts)
+	return mergeLookups(answers), verdict
 }

@@ -70,6 +70,8 @@ type wideGateway struct {
 	in, out way
 	// calls counts those that it made to processes, and parts and wholeLists what it was sent.
 	calls, parts, wholeLists atomic.Int64
+	// lookedUp counts the blobs that it asked processes for.
+	lookedUp atomic.Int64
 }
 
 func newWideCluster() *wideCluster {
@@ -143,8 +145,13 @@ func (l processLink) Count(ctx context.Context, req *wire.CountRequest, _ ...grp
 	return resp, l.pass(ctx)
 }
 
-func (l processLink) Lookup(ctx context.Context, _ *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
-	return &wire.LookupResponse{}, l.pass(ctx)
+func (l processLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
+	resp := &wire.LookupResponse{Answered: wire.ShardsOf(req.Wants)}
+	for _, want := range req.Wants {
+		l.from.lookedUp.Add(1)
+		resp.Found = append(resp.Found, &wire.Found{Blob: want.Blob})
+	}
+	return resp, l.pass(ctx)
 }
 
 type gatewayLink struct{ to *wideGateway }
@@ -165,6 +172,13 @@ func (l gatewayLink) Count(ctx context.Context, req *wire.CountRequest, _ ...grp
 		return nil, err
 	}
 	return l.to.server.Count(ctx, proto.CloneOf(req))
+}
+
+func (l gatewayLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
+	if err := l.to.in.pass(ctx); err != nil {
+		return nil, err
+	}
+	return l.to.server.Lookup(ctx, proto.CloneOf(req))
 }
 
 func (l gatewayLink) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.Empty, error) {
@@ -201,6 +215,22 @@ func (c *wideCluster) count(t *testing.T, s Shards) wideRound {
 	for _, shard := range counted.Counts {
 		round.work += shard.Files
 	}
+	return round
+}
+
+// lookUp asks for a blob on each shard. The round's scans are the blobs that were found.
+func (c *wideCluster) lookUp(t *testing.T, s Shards, req *wire.LookupRequest) wideRound {
+	ctx, cancel := context.WithTimeout(t.Context(), roundTime)
+	defer cancel()
+	for _, shard := range c.shards {
+		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: []byte{byte(shard)}})
+	}
+	resp, _ := s.Lookup(ctx, req, 0) // A push treats a shard that is late as one that is missing.
+	round := wideRound{answered: slices.Sorted(slices.Values(resp.Answered))}
+	for _, found := range resp.Found {
+		round.scans = append(round.scans, string(found.Blob))
+	}
+	slices.Sort(round.scans)
 	return round
 }
 
@@ -266,6 +296,9 @@ func TestOwnersAnswerAsDirectCallsDo(t *testing.T) {
 						require.Equal(t, want, relayed.search(t, relayed.gateways[0].Owners, &wire.View{}))
 						require.Equal(t, direct.count(t, direct.gateways[0].Spread), relayed.count(t, relayed.gateways[0].Owners))
 					}
+					want := direct.lookUp(t, direct.gateways[0].Spread, &wire.LookupRequest{})
+					require.Len(t, want.scans, len(direct.shards)-fault.missing)
+					require.Equal(t, want, relayed.lookUp(t, relayed.gateways[0].Owners, &wire.LookupRequest{}))
 				})
 			})
 		}
@@ -291,6 +324,17 @@ func TestEachGatewayAsksOnlyItsOwnRange(t *testing.T) {
 			g := &c.gateways[i]
 			require.Equal(t, []int64{wideGateways * leastRange, wideGateways - 1}, []int64{g.calls.Load(), g.parts.Load()})
 		}
+	})
+}
+
+func TestOnlyALookupWithoutTextGoesThroughOwners(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		first, all := &c.gateways[0], int64(len(c.shards))
+		c.lookUp(t, first.Owners, &wire.LookupRequest{})
+		require.Equal(t, all/wideGateways, first.lookedUp.Swap(0))
+		c.lookUp(t, first.Owners, &wire.LookupRequest{Text: true})
+		require.Equal(t, all, first.lookedUp.Load())
 	})
 }
 

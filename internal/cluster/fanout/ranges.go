@@ -41,6 +41,11 @@ func (s *RangeServer) begin(view *wire.View, shards []uint32) (end func(), err e
 	if err := s.sets.complete(view); err != nil {
 		return nil, err
 	}
+	return s.hold(shards)
+}
+
+// hold is begin for a part that has no view.
+func (s *RangeServer) hold(shards []uint32) (end func(), err error) {
 	hasRoom := s.held.TryAcquire(int64(len(shards)))
 	if !hasRoom {
 		return nil, errOwnerIsFull
@@ -85,6 +90,18 @@ func (s *RangeServer) Count(ctx context.Context, req *wire.CountRequest) (*wire.
 	defer end()
 	counted, _ := s.spread.count(ctx, s.spread.countPlan(req, 0).forAnother(), req, req.Shards)
 	return counted, nil
+}
+
+// Lookup implements wire.RangesServer.
+func (s *RangeServer) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+	shards := wire.ShardsOf(req.Wants)
+	end, err := s.hold(shards)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	found, _ := s.spread.lookUp(ctx, s.spread.lookupPlan(req, 0).forAnother(), req, byShard(req.Wants), shards)
+	return found, nil
 }
 
 // Ping implements wire.RangesServer.
