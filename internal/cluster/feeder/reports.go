@@ -21,6 +21,8 @@ const (
 	forwardsPerTick = 4
 	// leastForward paces the reports of a small cluster, whose ticks are short.
 	leastForward = 20 * time.Millisecond
+	// forwardsApart paces those of all feeders together, so that the leader gets no more calls from more gateways.
+	forwardsApart = 4 * time.Millisecond
 	// forwardBurst lets the reports on a lone push through without pacing.
 	forwardBurst = 16
 	// reportSilence is four missed reports, and leaves a process time to move before the leader takes it for down.
@@ -67,13 +69,18 @@ func (f *Feeder) forwardReports(ctx context.Context) {
 			f.reports.forwarded.mark()
 			f.noteFeeders(listed, answer.Addresses)
 		}
-		limiter.SetLimit(rate.Every(max(leastForward, f.tick()/forwardsPerTick)))
+		limiter.SetLimit(rate.Every(forwardEvery(f.tick(), len(listed))))
 		select {
 		case <-arrived:
 		case <-time.After(signOfLife):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// forwardEvery returns the least average time between the calls of one of so many feeders. The leader must still hear that it runs.
+func forwardEvery(tick time.Duration, feeders int) time.Duration {
+	return min(signOfLife, max(leastForward, tick/forwardsPerTick, time.Duration(feeders)*forwardsApart))
 }
 
 // noteFeeders updates the list of feeders, and in listed the time at which a leader last named each. One stays
