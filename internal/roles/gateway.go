@@ -133,8 +133,6 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	owners := fanout.NewOwners(&shards.Spread, p.Addr, &probe, rangesOf)
 	cfg.Queue.Watch(owners.Delay)
 	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(&shards.Spread, &probe))
-	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: owners.List})
-	feed.Register(p.Server)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
@@ -149,8 +147,16 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	defer idler.Close()
 	cfg.Ingester = ingest.New(ingest.Config{
 		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
+		PackerAt:  func(peer string) wire.PackerClient { return wire.NewPackerClient(p.Pool.Conn(peer)) },
 		AwaitIdle: idler.Await, AwaitSearches: cfg.Queue.AwaitPushTurn,
 	})
+	wire.RegisterPackerServer(p.Server, cfg.Ingester.Packer())
+	listGateways := func(addresses []string) {
+		owners.List(addresses)
+		cfg.Ingester.ListGateways(addresses)
+	}
+	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: listGateways})
+	feed.Register(p.Server)
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())
 

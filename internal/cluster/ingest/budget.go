@@ -19,6 +19,8 @@ const (
 	smallMemory = 384 << 20
 	// largeMemory is for ten imports, or one of 2 M files and six more.
 	largeMemory = 640 << 20
+	// guestMemory is for other gateways' parts: ten seconds of a packer's.
+	guestMemory = 10 * packerBytes
 	// spoolBytes is for the long lines on disk.
 	spoolBytes = 1536 << 20
 	// turnsPerCore keep a core busy though each push first waits some milliseconds for the catalog. A
@@ -55,7 +57,9 @@ type budget struct {
 	turns                        chan struct{}
 	ahead                        aheadFile
 	arriving, small, large, disk *pool
-	cores                        *cores
+	// guests is for the parts that other gateways send. Those never wait for it.
+	guests *pool
+	cores  *cores
 }
 
 func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *budget {
@@ -63,7 +67,7 @@ func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *bud
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
 		line:   newPool(1), turns: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
-		cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
+		guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
 	}
 }
 

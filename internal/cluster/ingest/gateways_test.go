@@ -15,9 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
-	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -54,15 +52,11 @@ func BenchmarkGateways(b *testing.B) {
 		AccessKey: os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), SecretKey: os.Getenv("SPUR_TEST_S3_SECRET_KEY"),
 	})
 	require.NoError(b, err)
-	for _, count := range []int{5, 11} {
+	for _, count := range []int{4, 16, 32} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			store := &countedStore{Store: s3}
-			gateways := make([]*cluster, count)
-			for i := range gateways {
-				c := newCluster(b)
-				c.Ingester = New(Config{Catalog: pacedCatalog{c}, Blobs: c, Store: store, Trees: tree.NewStore(store, 1<<24), Recent: bundle.NewRecent(1 << 24)})
-				gateways[i] = c
-			}
+			f := &fleet{cluster: newCluster(b)}
+			f.start(count, pacedCatalog{f.cluster}, store)
 			waits, began := make([]time.Duration, perSecond*seconds), time.Now()
 			var pushes sync.WaitGroup
 			for i := range waits {
@@ -70,7 +64,8 @@ func BenchmarkGateways(b *testing.B) {
 				time.Sleep(time.Until(due))
 				pushes.Go(func() {
 					content := strings.Repeat(objstore.NewName("bench", "file", 1), 100)
-					assert.Equal(b, "ok", gateways[rand.N(count)].push(repoNumber(i), inline("own", content)))
+					_, err := f.gateways[rand.N(count)].Push(b.Context(), Sender{}, body(repoNumber(i), inline("own", content)), "", false)
+					assert.NoError(b, err)
 					waits[i] = time.Since(due)
 				})
 			}

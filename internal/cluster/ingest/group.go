@@ -11,8 +11,9 @@ const (
 	// gateway to 25 groups a second, and to 7 if the store is as slow as Garage. Each is two objects to write and delete.
 	leastInterval = 40 * time.Millisecond
 	mostInterval  = 150 * time.Millisecond
-	// Groups of under fullMembers are smallInterval apart on average, after the first smallBurst. So
-	// the peak makes about as many objects through many gateways as through a few, on any store.
+	// The groups of all packers together are clusterInterval apart, unless they fill sooner. But none waits for over mostClusterInterval.
+	clusterInterval, mostClusterInterval = 10 * time.Millisecond, 400 * time.Millisecond
+	// Groups of under fullMembers are smallInterval apart on average, after the first smallBurst, so that light traffic makes few objects too.
 	fullMembers   = 16
 	smallInterval = 250 * time.Millisecond
 	smallBurst    = 16
@@ -33,6 +34,8 @@ const (
 // one after another, while a stream from many clients makes few writes.
 type grouper struct {
 	store func(context.Context, []*part) error
+	// leastInterval is that of packers.
+	leastInterval func() time.Duration
 
 	mu   sync.Mutex
 	open *group
@@ -44,7 +47,7 @@ type grouper struct {
 	lastWrite time.Duration
 	// nextSmall is when a small group may next be stored. It lies in the past while they are few.
 	nextSmall time.Time
-	// active counts pushes between join and leave. peak is its recent maximum, last reached at peakAt.
+	// active counts pushes between add and leave. peak is its recent maximum, last reached at peakAt.
 	active, peak int
 	peakAt       time.Time
 }
@@ -58,12 +61,11 @@ type group struct {
 	err    error
 }
 
-// join returns once p is stored. Whatever it returns, the caller must call leave when its push has ended.
-func (g *grouper) join(ctx context.Context, p *part) error {
-	joined := g.add(p)
+// await returns once the group is stored.
+func (g *group) await(ctx context.Context) error {
 	select {
-	case <-joined.stored:
-		return joined.err
+	case <-g.stored:
+		return g.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -75,6 +77,7 @@ func (g *grouper) leave() {
 	g.active--
 }
 
+// add returns the group that p has joined. The caller must call leave when its push has ended.
 func (g *grouper) add(p *part) *group {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -89,7 +92,7 @@ func (g *grouper) add(p *part) *group {
 	joined := g.open
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
-	wait := g.closed.Add(groupInterval(g.lastWrite)).Sub(now)
+	wait := g.closed.Add(max(groupInterval(g.lastWrite), g.leastInterval())).Sub(now)
 	if len(joined.parts) < fullMembers {
 		wait = max(wait, g.nextSmall.Sub(now))
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	// Recent gets each bundle once it is stored. Holder is the address at which feeders reach it.
 	Recent *bundle.Recent
 	Holder string
+	// PackerAt reaches another gateway. Only an Ingester that is given ListGateways needs it.
+	PackerAt func(address string) wire.PackerClient
 	// AwaitIdle, if set, is a sched.Idler's Await, by which pushes give way to searches.
 	AwaitIdle func()
 	// AwaitSearches, if set, is an admit.Queue's AwaitPushTurn.
@@ -66,10 +68,12 @@ var admin = &wire.Credentials{Admin: true}
 
 // Ingester takes pushes. It is safe for concurrent use.
 type Ingester struct {
-	cfg    Config
-	groups grouper
-	prover *storeproof.Prover
-	budget *budget
+	cfg     Config
+	groups  grouper
+	packers *packers
+	lookups *sharedLookups
+	prover  *storeproof.Prover
+	budget  *budget
 }
 
 // New returns an Ingester.
@@ -81,6 +85,9 @@ func New(cfg Config) *Ingester {
 		cfg.AwaitSearches = context.Context.Err
 	}
 	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
+	in.lookups = &sharedLookups{blobs: cfg.Blobs}
+	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, avoided: map[string]time.Time{}}
+	in.groups.leastInterval = in.packers.leastInterval
 	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)
 	in.cfg.Catalog = provingCatalog{cfg.Catalog, in.prover}

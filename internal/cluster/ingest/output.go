@@ -37,18 +37,17 @@ type part struct {
 	// Either may be nil. Once it is stored it is dropped, and the field below it says where it lies.
 	bundle    *bundle.Builder
 	bundleRef *wire.BundleRef
-	run       *tree.Encoded
+	runBytes  []byte
 	runRef    *wire.Run
+	// run has those bytes, unless the part is another gateway's.
+	run *tree.Encoded
 }
 
 func (p *part) size() (bytes int) {
 	if p.bundle != nil {
 		bytes += p.bundle.Size()
 	}
-	if p.run != nil {
-		bytes += p.run.Size()
-	}
-	return bytes
+	return bytes + len(p.runBytes)
 }
 
 // memory is what the part takes while it is being stored.
@@ -70,12 +69,14 @@ type output struct {
 	large bool
 	begun time.Time
 
-	open    *part
-	opened  time.Time
-	parts   []*part
-	shards  roaring.Bitmap
-	bytes   int
+	open   *part
+	opened time.Time
+	parts  []*part
+	shards roaring.Bitmap
+	bytes  int
+	// grouped says that its last part joined one of this gateway's groups. packer is the gateway that stored it otherwise, if any.
 	grouped bool
+	packer  string
 }
 
 func (in *Ingester) newOutput(ctx context.Context, before *wire.GetRepoResponse) *output {
@@ -129,7 +130,7 @@ func (o *output) addRun(run *tree.Encoded) error {
 			return err
 		}
 	}
-	o.open.run = run
+	o.open.run, o.open.runBytes = run, run.Bytes()
 	return nil
 }
 
@@ -188,9 +189,8 @@ func (o *output) flush() error {
 // finish returns once everything is stored, and names it all in accept.
 func (o *output) finish(accept *wire.Accept) (err error) {
 	defer observe(inStore, time.Now())
-	o.grouped = o.open.size() > 0
-	if o.grouped {
-		if err := o.in.groups.join(o.ctx, o.seal()); err != nil {
+	if o.open.size() > 0 {
+		if err := o.share(o.seal()); err != nil {
 			return err
 		}
 	}
@@ -229,7 +229,7 @@ func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) erro
 			layout := part.before.Cluster.Slicing()
 			bundles[layout] = append(bundles[layout], part)
 		}
-		if part.run != nil {
+		if len(part.runBytes) > 0 {
 			runs = append(runs, part)
 		}
 	}
@@ -281,13 +281,22 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 }
 
 func (in *Ingester) storeRuns(ctx context.Context, cluster string, begun uint64, parts []*part) error {
-	runs := make([]*tree.Encoded, len(parts))
+	runs := make([][]byte, len(parts))
 	for i, part := range parts {
-		runs[i], part.run = part.run, nil
+		runs[i] = part.runBytes
 	}
-	refs, err := in.cfg.Trees.Write(ctx, cluster, begun, runs)
-	for i, ref := range refs {
-		parts[i].runRef = ref
+	places, err := in.cfg.Trees.Put(ctx, cluster, begun, runs)
+	for i, place := range places {
+		in.placeRun(parts[i], place)
 	}
 	return err
+}
+
+// placeRun notes where a part's run has been stored, if it has one.
+func (in *Ingester) placeRun(p *part, place *wire.Run) {
+	p.runRef = place
+	if p.run != nil {
+		p.runRef = in.cfg.Trees.Keep(p.run, place)
+	}
+	p.run, p.runBytes = nil, nil
 }

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -31,9 +30,8 @@ type places struct {
 	taken   int
 	byToken map[string]int
 	byOwner map[[2]string]int
-	// ended counts the pushes that have ended, as of endedAt. Each fades with paceMemory.
-	ended   float64
-	endedAt time.Time
+	// ended counts the pushes that have ended, each of which fades with paceMemory.
+	ended fadingSum
 	// booked is when the last client that was refused should come back.
 	booked time.Time
 }
@@ -70,8 +68,7 @@ func (p *places) stay(who party) (leave func(), err error) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		decrement(p.byOwner, key)
-		now := time.Now()
-		p.ended, p.endedAt = p.endedLately(now)+1, now
+		p.ended.add(1, time.Now(), paceMemory)
 	}, nil
 }
 
@@ -91,13 +88,9 @@ func (p *places) refusal() error {
 // book refuses a push, and tells it to come back after all that were refused before it. The caller holds mu.
 func (p *places) book() error {
 	now := time.Now()
-	pace := min(slowestPace, time.Duration(float64(paceMemory)/max(1, p.endedLately(now))))
+	pace := min(slowestPace, time.Duration(float64(paceMemory)/max(1, p.ended.at(now, paceMemory))))
 	refusal := busy("this gateway is busy with other pushes")
 	refusal.RetryAfter = min(max(0, p.booked.Sub(now))+pace, longestRetryAfter)
 	p.booked = now.Add(refusal.RetryAfter)
 	return refusal
-}
-
-func (p *places) endedLately(now time.Time) float64 {
-	return p.ended * math.Exp(-float64(now.Sub(p.endedAt))/float64(paceMemory))
 }

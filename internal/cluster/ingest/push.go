@@ -159,7 +159,11 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		return nil, err
 	}
 	// Every object is stored. When this succeeds the push is durable, and safe to acknowledge.
-	return p.submit(ctx, accept)
+	landed, err := p.submit(ctx, accept)
+	if p.out.packer != "" && api.HasCode(err, api.CodeUnavailable) {
+		p.in.packers.avoid(p.out.packer, err) // Its store may be a copy of the cluster's.
+	}
+	return landed, err
 }
 
 // submit lands the push unless the client has gone. One that another write overtakes needs no new upload.

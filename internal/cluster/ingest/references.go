@@ -49,7 +49,7 @@ type named struct {
 }
 
 func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
-	blobs := in.cfg.Blobs
+	var blobs Blobs = in.lookups
 	if sender.refills {
 		blobs = anyReplica(in.cfg.FindAnywhere)
 	}

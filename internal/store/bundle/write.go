@@ -49,14 +49,28 @@ func (b *Builder) AddBlob(id blob.ID, content []byte) {
 // Absorb moves all that other holds into b, and marks its operations with tag.
 func (b *Builder) Absorb(other *Builder, tag uint32) {
 	for _, slice := range other.slices {
-		for _, op := range slice.Ops {
-			op.Tag = tag
-			b.AddOp(op)
-		}
-		for _, content := range slice.Blobs {
-			b.AddBlob(blob.ID(content.Id), content.Content)
-		}
+		b.AddAll(slice, tag)
 	}
+}
+
+// AddAll adds operations and content that may be for any shards, and marks the former with tag.
+func (b *Builder) AddAll(changes *wire.Slice, tag uint32) {
+	for _, op := range changes.Ops {
+		op.Tag = tag
+		b.AddOp(op)
+	}
+	for _, content := range changes.Blobs {
+		b.AddBlob(blob.ID(content.Id), content.Content)
+	}
+}
+
+// All returns what b holds, for all shards together. It shares b's memory.
+func (b *Builder) All() *wire.Slice {
+	all := new(wire.Slice)
+	for _, slice := range b.slices {
+		all.Ops, all.Blobs = append(all.Ops, slice.Ops...), append(all.Blobs, slice.Blobs...)
+	}
+	return all
 }
 
 func (b *Builder) slice(id blob.ID) *wire.Slice {

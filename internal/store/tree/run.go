@@ -45,6 +45,9 @@ type Encoded struct {
 // Size is the run's length in bytes.
 func (e *Encoded) Size() int { return len(e.data) }
 
+// Bytes returns the run as it is stored. The caller must not change them.
+func (e *Encoded) Bytes() []byte { return e.data }
+
 // block is a row of a run's index. Offsets count from the run's start.
 type block struct {
 	last       []byte

@@ -58,31 +58,50 @@ func NewStore(objects objstore.Store, cacheBytes int) *Store {
 // Uncached returns a Store of the same objects that knows nothing yet, and asks no holder. It shows what is really stored.
 func (s *Store) Uncached() *Store { return NewStore(s.objects, wholeRead) }
 
-// Write stores runs, of one tree or of many, as one object, and returns where
-// each lies. They go into the cache too, since the next push will read them.
-// begun is as for objstore.NewName.
+// Write stores runs, of one tree or of many, as one object, and returns their references. It is Put, and then Keep for each.
 func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []*Encoded) ([]*wire.Run, error) {
-	data := slices.Clip(runs[0].data)
+	data := make([][]byte, len(runs))
+	for i, run := range runs {
+		data[i] = run.data
+	}
+	refs, err := s.Put(ctx, cluster, begun, data)
+	for i, place := range refs {
+		refs[i] = s.Keep(runs[i], place)
+	}
+	return refs, err
+}
+
+// Put stores the bytes of runs as one object, and returns where each lies. begun is as for objstore.NewName.
+func (s *Store) Put(ctx context.Context, cluster string, begun uint64, runs [][]byte) ([]*wire.Run, error) {
+	data := slices.Clip(runs[0])
 	for _, run := range runs[1:] {
-		data = append(data, run.data...)
+		data = append(data, run...)
 	}
 	name, err := s.objects.Put(ctx, cluster, Kind, begun, data)
 	if err != nil {
 		return nil, err
 	}
-	refs := make([]*wire.Run, len(runs))
+	places := make([]*wire.Run, len(runs))
 	offset := uint64(0)
 	for i, run := range runs {
-		refs[i] = &wire.Run{Object: name, Offset: offset, Length: uint64(len(run.data)), ObjectSize: uint64(len(data)),
-			IndexLength: uint32(run.indexLength), Entries: uint64(run.entries), Salt: uint32(run.salt)}
-		offset += refs[i].Length
-		index := &piece{blocks: run.blocks}
-		if len(run.data) <= wholeRead {
-			index.data, refs[i].Holder = run.data, s.self
-		}
-		s.keep(refs[i], theIndex, index)
+		places[i] = &wire.Run{Object: name, Offset: offset, Length: uint64(len(run)), ObjectSize: uint64(len(data))}
+		offset += places[i].Length
 	}
-	return refs, nil
+	return places, nil
+}
+
+// Keep returns the reference to a run that any process has Put in some place. The run goes into the cache, since the next push will read it.
+func (s *Store) Keep(run *Encoded, place *wire.Run) *wire.Run {
+	ref := &wire.Run{
+		Object: place.Object, Offset: place.Offset, Length: place.Length, ObjectSize: place.ObjectSize,
+		IndexLength: uint32(run.indexLength), Entries: uint64(run.entries), Salt: uint32(run.salt),
+	}
+	index := &piece{blocks: run.blocks}
+	if len(run.data) <= wholeRead {
+		index.data, ref.Holder = run.data, s.self
+	}
+	s.keep(ref, theIndex, index)
+	return ref
 }
 
 func (s *Store) keep(ref *wire.Run, block int, p *piece) {

@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// leastPackers share the peak. One that fails then delays a quarter of the pushes.
+	leastPackers = 4
+	// packerBytes a second take a tenth of a core to receive, compress and store. The peak has under three times as many.
+	packerBytes = 12 << 20
+	// rateMemory is about how long a gateway's bytes a second are averaged over.
+	rateMemory = 2 * time.Second
+	// A packer is pinged each time that a part has waited for pingAfter more, and has pingTime to answer. So a slow store isn't taken for a silent packer.
+	pingAfter, pingTime = 300 * time.Millisecond, 300 * time.Millisecond
+	// avoidFor is how long after a failure a packer is pinged, to see whether it is back.
+	avoidFor = 10 * time.Second
+)
+
+// packers says which gateway stores this one's small pushes.
+//
+// A store is limited by its requests far more than by its bytes. If each gateway made its own groups, the same pushes would make
+// more objects with each gateway that is added, and each feeder would read each of those. So the gateways are cut, in their
+// order, into a few runs, and the first of each is its packer: the others send it their parts, and it groups them with its own.
+// There are four packers, or two, four or more times as many if the bytes call for that. In an import each gateway is its own.
+//
+// A packer is only a shortcut, so nobody has to agree on them. Each gateway takes its own traffic for everyone's. Doubling the
+// count only splits the runs, so those who differ still mostly choose the same. A part that its packer fails to store is stored
+// here, and the next gateway of the run stands in. The push lands only through its own gateway, and the leader looks for its objects as ever.
+type packers struct {
+	self string
+	dial func(address string) wire.PackerClient
+	// pings holds those under way, by address.
+	pings singleflight.Group
+
+	mu sync.Mutex
+	// gateways is in order of address.
+	gateways []string
+	// avoided says when each packer that has failed is next pinged.
+	avoided map[string]time.Time
+	// bytes counts those of this gateway's small pushes.
+	bytes fadingSum
+}
+
+// ListGateways takes the addresses of all gateways, sorted. Until then, this one stores all of its own pushes.
+func (in *Ingester) ListGateways(addresses []string) {
+	in.packers.mu.Lock()
+	defer in.packers.mu.Unlock()
+	in.packers.gateways = addresses
+}
+
+// count returns how many packers there should be. The caller holds mu.
+func (p *packers) count(now time.Time) int {
+	needed := p.bytes.at(now, rateMemory) / rateMemory.Seconds() * float64(len(p.gateways)) / packerBytes
+	count := leastPackers
+	for float64(count) < needed && count < len(p.gateways) {
+		count *= 2
+	}
+	return min(count, len(p.gateways))
+}
+
+// leastInterval returns how far apart this gateway's groups should be, for the store to get no more of them from many packers than from a few.
+func (p *packers) leastInterval() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(time.Duration(p.count(time.Now()))*clusterInterval, mostClusterInterval)
+}
+
+// choose returns the packer for a part of so many bytes, or "" if it is this gateway.
+func (p *packers) choose(bytes int) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	p.bytes.add(float64(bytes), now, rateMemory)
+	own, listed := slices.BinarySearch(p.gateways, p.self)
+	if !listed {
+		return ""
+	}
+	count, all := p.count(now), len(p.gateways)
+	run := own * count / all
+	first := int(math.Ceil(float64(run*all) / float64(count)))
+	for _, address := range p.gateways[first:own] {
+		nextPing, isAvoided := p.avoided[address]
+		if !isAvoided {
+			return address
+		}
+		if now.After(nextPing) {
+			p.avoided[address] = now.Add(avoidFor)
+			go p.trustIfItAnswers(address)
+		}
+	}
+	return ""
+}
+
+func (p *packers) trustIfItAnswers(address string) {
+	if !p.answers(address) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.avoided, address)
+}
+
+func (p *packers) avoid(address string, cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, isAvoided := p.avoided[address]; !isAvoided {
+		slog.Info("another gateway isn't given pushes to store for a while", "gateway", address, "error", cause)
+	}
+	p.avoided[address] = time.Now().Add(avoidFor)
+}
+
+// answers makes one ping for all who ask at once.
+func (p *packers) answers(address string) bool {
+	_, err, _ := p.pings.Do(address, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), pingTime)
+		defer cancel()
+		return p.dial(address).Ping(ctx, &wire.Empty{})
+	})
+	return err == nil
+}
+
+// send waits for as long as the packer answers pings. If it fails, that one is avoided.
+func (p *packers) send(ctx context.Context, address string, part *wire.PushPart) (*wire.PackedPart, error) {
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer time.AfterFunc(pingAfter, func() {
+		for p.answers(address) && wait.Sleep(waiting, pingAfter) {
+		}
+		giveUp()
+	}).Stop()
+	packed, err := p.dial(address).Pack(waiting, part)
+	if err != nil && ctx.Err() == nil {
+		p.avoid(address, err)
+	}
+	return packed, err
+}
