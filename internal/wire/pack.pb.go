@@ -153,10 +153,12 @@ const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"PackedPart\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x1b\n" +
-	"\x03run\x18\x02 \x01(\v2\t.spur.RunR\x03run2T\n" +
+	"\x03run\x18\x02 \x01(\v2\t.spur.RunR\x03run2\x82\x01\n" +
 	"\x06Packer\x12(\n" +
 	"\x04Pack\x12\x0e.spur.PushPart\x1a\x10.spur.PackedPart\x12 \n" +
-	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.Empty\x12,\n" +
+	"\n" +
+	"ReadMarker\x12\x11.spur.StoreMarker\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_pack_proto_rawDescOnce sync.Once
@@ -179,6 +181,7 @@ var file_pack_proto_goTypes = []any{
 	(*BundleRef)(nil),       // 4: spur.BundleRef
 	(*Run)(nil),             // 5: spur.Run
 	(*Empty)(nil),           // 6: spur.Empty
+	(*StoreMarker)(nil),     // 7: spur.StoreMarker
 }
 var file_pack_proto_depIdxs = []int32{
 	2, // 0: spur.PushPart.before:type_name -> spur.GetRepoResponse
@@ -187,10 +190,12 @@ var file_pack_proto_depIdxs = []int32{
 	5, // 3: spur.PackedPart.run:type_name -> spur.Run
 	0, // 4: spur.Packer.Pack:input_type -> spur.PushPart
 	6, // 5: spur.Packer.Ping:input_type -> spur.Empty
-	1, // 6: spur.Packer.Pack:output_type -> spur.PackedPart
-	6, // 7: spur.Packer.Ping:output_type -> spur.Empty
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	7, // 6: spur.Packer.ReadMarker:input_type -> spur.StoreMarker
+	1, // 7: spur.Packer.Pack:output_type -> spur.PackedPart
+	6, // 8: spur.Packer.Ping:output_type -> spur.Empty
+	6, // 9: spur.Packer.ReadMarker:output_type -> spur.Empty
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name

@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Packer_Pack_FullMethodName = "/spur.Packer/Pack"
-	Packer_Ping_FullMethodName = "/spur.Packer/Ping"
+	Packer_Pack_FullMethodName       = "/spur.Packer/Pack"
+	Packer_Ping_FullMethodName       = "/spur.Packer/Ping"
+	Packer_ReadMarker_FullMethodName = "/spur.Packer/ReadMarker"
 )
 
 // PackerClient is the client API for Packer service.
@@ -34,6 +35,8 @@ type PackerClient interface {
 	// Pack stores a push's part with others, and answers once it is durable.
 	Pack(ctx context.Context, in *PushPart, opts ...grpc.CallOption) (*PackedPart, error)
 	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	// ReadMarker succeeds if the gateway has just read the marker from its store.
+	ReadMarker(ctx context.Context, in *StoreMarker, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type packerClient struct {
@@ -64,6 +67,16 @@ func (c *packerClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOpt
 	return out, nil
 }
 
+func (c *packerClient) ReadMarker(ctx context.Context, in *StoreMarker, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Packer_ReadMarker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PackerServer is the server API for Packer service.
 // All implementations must embed UnimplementedPackerServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type PackerServer interface {
 	// Pack stores a push's part with others, and answers once it is durable.
 	Pack(context.Context, *PushPart) (*PackedPart, error)
 	Ping(context.Context, *Empty) (*Empty, error)
+	// ReadMarker succeeds if the gateway has just read the marker from its store.
+	ReadMarker(context.Context, *StoreMarker) (*Empty, error)
 	mustEmbedUnimplementedPackerServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedPackerServer) Pack(context.Context, *PushPart) (*PackedPart, 
 }
 func (UnimplementedPackerServer) Ping(context.Context, *Empty) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedPackerServer) ReadMarker(context.Context, *StoreMarker) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMarker not implemented")
 }
 func (UnimplementedPackerServer) mustEmbedUnimplementedPackerServer() {}
 func (UnimplementedPackerServer) testEmbeddedByValue()                {}
@@ -146,6 +164,24 @@ func _Packer_Ping_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Packer_ReadMarker_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreMarker)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PackerServer).ReadMarker(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Packer_ReadMarker_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PackerServer).ReadMarker(ctx, req.(*StoreMarker))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Packer_ServiceDesc is the grpc.ServiceDesc for Packer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var Packer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ping",
 			Handler:    _Packer_Ping_Handler,
+		},
+		{
+			MethodName: "ReadMarker",
+			Handler:    _Packer_ReadMarker_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

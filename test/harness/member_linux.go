@@ -158,3 +158,6 @@ func (m *Member) seesAllReplicas(ctx context.Context) error {
 	}
 	return err
 }
+
+// Advertised returns the address at which other members reach it.
+func (m *Member) Advertised() string { return m.advertise }

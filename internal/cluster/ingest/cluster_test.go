@@ -50,6 +50,7 @@ type cluster struct {
 	damaged      bool
 	pushRate     float32
 	pendingBytes uint64
+	marker       *wire.StoreMarker
 }
 
 type repoModel struct {
@@ -90,7 +91,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
-	now.PushRate, now.Damaged = c.pushRate, c.damaged
+	now.PushRate, now.Damaged, now.StoreMarker = c.pushRate, c.damaged, c.marker
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 	}

@@ -86,7 +86,7 @@ func New(cfg Config) *Ingester {
 	}
 	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
 	in.lookups = &sharedLookups{blobs: cfg.Blobs}
-	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, avoided: map[string]time.Time{}}
+	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, store: cfg.Store, avoided: map[string]time.Time{}}
 	in.groups.leastInterval = in.packers.leastInterval
 	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -12,11 +13,12 @@ import (
 
 // share stores a push's last part with those of others: through a packer, or else in one of this gateway's groups.
 func (o *output) share(last *part) error {
-	if packer := o.in.packers.choose(last.size()); packer != "" {
+	if packer := o.in.packers.choose(last.size(), last.before.StoreMarker); packer != "" {
 		packed, err := o.in.packers.send(o.ctx, packer, last.encode())
 		if err == nil {
 			o.packer, last.bundle, last.bundleRef = packer, nil, packed.Bundle
 			o.in.placeRun(last, packed.Run)
+			pushesPacked.Inc()
 			return nil
 		}
 		if o.ctx.Err() != nil {
@@ -56,6 +58,10 @@ type packer struct {
 }
 
 func (packer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
+
+func (p packer) ReadMarker(ctx context.Context, marker *wire.StoreMarker) (*wire.Empty, error) {
+	return &wire.Empty{}, archive.CheckMarker(ctx, p.in.cfg.Store, marker)
+}
 
 func (p packer) Pack(ctx context.Context, sent *wire.PushPart) (*wire.PackedPart, error) {
 	if err := p.in.prover.Prove(ctx, sent.Before.GetStoreMarker(), markerOf(p.in.cfg.Catalog)); err != nil {

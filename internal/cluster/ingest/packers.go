@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,8 +25,10 @@ const (
 	rateMemory = 2 * time.Second
 	// A packer is pinged each time that a part has waited for pingAfter more, and has pingTime to answer. So a slow store isn't taken for a silent packer.
 	pingAfter, pingTime = 300 * time.Millisecond, 300 * time.Millisecond
-	// avoidFor is how long after a failure a packer is pinged, to see whether it is back.
-	avoidFor = 10 * time.Second
+	// Once it has waited for storeTime, the packer also gets that long to read the store, if this gateway can.
+	storeTime = time.Second
+	// A packer that has failed gets both tests every avoidFor, until it passes.
+	avoidFor = 3 * time.Second
 )
 
 // packers says which gateway stores this one's small pushes.
@@ -38,15 +42,16 @@ const (
 // count only splits the runs, so those who differ still mostly choose the same. A part that its packer fails to store is stored
 // here, and the next gateway of the run stands in. The push lands only through its own gateway, and the leader looks for its objects as ever.
 type packers struct {
-	self string
-	dial func(address string) wire.PackerClient
-	// pings holds those under way, by address.
-	pings singleflight.Group
+	self  string
+	dial  func(address string) wire.PackerClient
+	store objstore.Store
+	// tests holds those that are under way, so that all who ask at once share one.
+	tests singleflight.Group
 
 	mu sync.Mutex
 	// gateways is in order of address.
 	gateways []string
-	// avoided says when each packer that has failed is next pinged.
+	// avoided says when each packer that has failed is next tested.
 	avoided map[string]time.Time
 	// bytes counts those of this gateway's small pushes.
 	bytes fadingSum
@@ -77,7 +82,7 @@ func (p *packers) leastInterval() time.Duration {
 }
 
 // choose returns the packer for a part of so many bytes, or "" if it is this gateway.
-func (p *packers) choose(bytes int) string {
+func (p *packers) choose(bytes int, marker *wire.StoreMarker) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -90,20 +95,20 @@ func (p *packers) choose(bytes int) string {
 	run := own * count / all
 	first := int(math.Ceil(float64(run*all) / float64(count)))
 	for _, address := range p.gateways[first:own] {
-		nextPing, isAvoided := p.avoided[address]
+		nextTest, isAvoided := p.avoided[address]
 		if !isAvoided {
 			return address
 		}
-		if now.After(nextPing) {
+		if now.After(nextTest) {
 			p.avoided[address] = now.Add(avoidFor)
-			go p.trustIfItAnswers(address)
+			go p.trustIfWell(address, marker)
 		}
 	}
 	return ""
 }
 
-func (p *packers) trustIfItAnswers(address string) {
-	if !p.answers(address) {
+func (p *packers) trustIfWell(address string, marker *wire.StoreMarker) {
+	if !p.answers(address) || !p.keepsUpWithStore(address, marker) {
 		return
 	}
 	p.mu.Lock()
@@ -120,9 +125,8 @@ func (p *packers) avoid(address string, cause error) {
 	p.avoided[address] = time.Now().Add(avoidFor)
 }
 
-// answers makes one ping for all who ask at once.
 func (p *packers) answers(address string) bool {
-	_, err, _ := p.pings.Do(address, func() (any, error) {
+	_, err, _ := p.tests.Do("ping "+address, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), pingTime)
 		defer cancel()
 		return p.dial(address).Ping(ctx, &wire.Empty{})
@@ -130,13 +134,41 @@ func (p *packers) answers(address string) bool {
 	return err == nil
 }
 
-// send waits for as long as the packer answers pings. If it fails, that one is avoided.
+// keepsUpWithStore is false if the store answers this gateway in time, and not a packer.
+func (p *packers) keepsUpWithStore(address string, marker *wire.StoreMarker) bool {
+	keepsUp, _, _ := p.tests.Do("store "+address, func() (any, error) {
+		theirs, cancel := context.WithTimeout(context.Background(), storeTime)
+		defer cancel()
+		if _, err := p.dial(address).ReadMarker(theirs, marker); err == nil {
+			return true, nil
+		}
+		ours, cancel := context.WithTimeout(context.Background(), storeTime/2)
+		defer cancel()
+		return archive.CheckMarker(ours, p.store, marker) != nil, nil
+	})
+	return keepsUp.(bool)
+}
+
+// watch returns once ctx has ended, or the packer has failed a test.
+func (p *packers) watch(ctx context.Context, address string, marker *wire.StoreMarker) {
+	lastRead := time.Now()
+	for p.answers(address) && wait.Sleep(ctx, pingAfter) {
+		if time.Since(lastRead) < storeTime {
+			continue
+		}
+		if !p.keepsUpWithStore(address, marker) {
+			return
+		}
+		lastRead = time.Now()
+	}
+}
+
+// send waits for as long as the packer is well. If it fails, that one is avoided.
 func (p *packers) send(ctx context.Context, address string, part *wire.PushPart) (*wire.PackedPart, error) {
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer time.AfterFunc(pingAfter, func() {
-		for p.answers(address) && wait.Sleep(waiting, pingAfter) {
-		}
+		p.watch(waiting, address, part.Before.StoreMarker)
 		giveUp()
 	}).Stop()
 	packed, err := p.dial(address).Pack(waiting, part)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -64,6 +65,10 @@ func (g *fleetGateway) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOp
 		return nil, (*fault)(ctx)
 	}
 	return &wire.Empty{}, nil
+}
+
+func (g *fleetGateway) ReadMarker(ctx context.Context, marker *wire.StoreMarker, _ ...grpc.CallOption) (*wire.Empty, error) {
+	return g.Packer().ReadMarker(ctx, marker)
 }
 
 func (g *fleetGateway) Pack(ctx context.Context, sent *wire.PushPart, _ ...grpc.CallOption) (*wire.PackedPart, error) {
@@ -136,6 +141,41 @@ func TestAPackerThatFailsCostsOnlyTimeAndIsUsedAgainOnceItIsBack(t *testing.T) {
 	}
 }
 
+// hungStore answers nothing.
+type hungStore struct{ objstore.Store }
+
+func (hungStore) Put(ctx context.Context, _, _ string, _ uint64, _ []byte) (string, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
+func (s hungStore) Get(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	_, err := s.Put(ctx, "", "", 0, nil)
+	return nil, err
+}
+
+func TestAPackerThatIsCutOffFromTheStoreHoldsUpPushesOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 8)
+		var err error
+		f.marker, err = archive.WriteMarker(t.Context(), f.Store, "c", 1)
+		require.NoError(t, err)
+		push := func(number int) time.Duration {
+			began := time.Now()
+			_, err := f.gateways[1].Push(t.Context(), Sender{}, body(repoNumber(number), inline("a", "1")), "", false)
+			require.NoError(t, err)
+			return time.Since(began)
+		}
+		f.gateways[0].cfg.Store = hungStore{}
+		require.Less(t, push(0), 3*storeTime)
+		for number := 1; number < 30; number++ {
+			require.Equal(t, f.putTime+f.acceptTime, push(number))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(2 * storeTime) // The last test of the packer ends.
+	})
+}
+
 func TestASlowStoreIsNotTakenForASilentPacker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 12)
@@ -166,7 +206,7 @@ func TestMorePackersShareMoreBytes(t *testing.T) {
 			packers := newFleet(t, gateways).gateways[13].packers
 			var chosen string
 			for range 1000 {
-				chosen = packers.choose(bytesPerSecond / gateways / int(time.Second/apart))
+				chosen = packers.choose(bytesPerSecond/gateways/int(time.Second/apart), nil)
 				time.Sleep(apart)
 			}
 			require.Equal(t, want, chosen)

@@ -22,6 +22,8 @@ var (
 	inStore, inWrite = stageSeconds.WithLabelValues("store"), stageSeconds.WithLabelValues("write")
 	inAccept         = stageSeconds.WithLabelValues("accept")
 
+	pushesPacked = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_pushes_packed_total", Help: "This gateway's small pushes that another one has stored."})
+
 	lineHeld = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "spur_push_line_held_seconds_total", Help: "The time for which this gateway's line of pushes stood still, by what it waited for.",
 	}, []string{"for"})
