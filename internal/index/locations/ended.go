@@ -52,9 +52,13 @@ func (e Ref) successor() uint64 {
 
 // eventOf returns the span's oldest event of the location that another run's event has.
 func (s Span) eventOf(other Ref) (oldest Ref, ok bool) {
+	if s.first+1 == s.end { // Most blobs have one location.
+		only := Ref{s.run, s.first}
+		return only, only.Repo() == other.Repo() && only.groupKey().equals(other.groupKey())
+	}
 	key := other.groupKey()
 	oldest = Ref{s.run, s.after(key, other.Repo()) - 1}
-	return oldest, oldest.n+1 > s.first && oldest.Repo() == other.Repo() && oldest.groupKey().compare(key) == 0
+	return oldest, oldest.n+1 > s.first && oldest.Repo() == other.Repo() && oldest.groupKey().equals(key)
 }
 
 // end returns the first epoch at which e no longer governs its location, or Forever, given the blob's events in newer runs.
@@ -179,8 +183,11 @@ func eachInBoth(walked, other *Run, pacer *sched.Pacer, visit func(inWalked, inO
 			if isOldest := e.n+1 == span.end || (Ref{walked, e.n + 1}).successor() == Forever; !isOldest {
 				continue
 			}
-			near := otherSpan.around(e.groupKey())
-			otherSpan.first = near.first // Keys come in order.
+			near := otherSpan
+			if near.first+1 < near.end {
+				near = otherSpan.around(e.groupKey())
+				otherSpan.first = near.first // Keys come in order.
+			}
 			if inOther, ok := near.eventOf(e); ok && !visit(e, inOther) {
 				return
 			}

@@ -55,6 +55,10 @@ type groupKey struct {
 
 func (e *Event) groupKey() groupKey { return groupKey{e.Path, e.Attributes} }
 
+func (k groupKey) equals(other groupKey) bool {
+	return k.attributes == other.attributes && bytes.Equal(k.path, other.path)
+}
+
 func (k groupKey) compare(other groupKey) int {
 	if c := bytes.Compare(k.path, other.path); c != 0 {
 		return c

@@ -1,8 +1,6 @@
 package locations
 
 import (
-	"bytes"
-
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 )
@@ -69,11 +67,30 @@ func fromBytes(data []byte) (*Run, error) {
 	return r, nil
 }
 
+func fromPieces(pieces [][]byte) (*Run, error) {
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	memory := disk.Allocate(size)
+	data := memory.Bytes[:0]
+	for _, piece := range pieces {
+		data = append(data, piece...)
+	}
+	r, err := fromBytes(data)
+	if err != nil {
+		memory.Free()
+		return nil, err
+	}
+	r.memory = memory
+	return r, nil
+}
+
 // store makes a run of the builder's tables, in a new file or in memory. It leaves no file if it fails.
 func (b *builder) store(path disk.Path) (*Run, error) {
 	pieces := b.pieces()
 	if path == disk.InMemory {
-		return fromBytes(bytes.Join(pieces, nil)) // Go aligns what it allocates.
+		return fromPieces(pieces)
 	}
 	if err := path.Write(pieces...); err != nil {
 		return nil, err
@@ -93,7 +110,7 @@ func (b *builder) store(path disk.Path) (*Run, error) {
 
 // WriteFiles stores a run that was built in memory. The caller syncs the folder.
 func (r *Run) WriteFiles(base disk.Path) error {
-	if r.pathIndex != nil {
+	if r.hasOwnIndex() {
 		if err := r.pathIndex.WriteFile(base.WithExt(pathsExt)); err != nil {
 			return err
 		}
@@ -104,7 +121,7 @@ func (r *Run) WriteFiles(base disk.Path) error {
 // Files describes the run's files, or those that WriteFiles would make, given their base name.
 func (r *Run) Files(base disk.Path) []disk.Stored {
 	files := []disk.Stored{{Path: base.WithExt(Ext), Checksums: r.checksums}}
-	if r.pathIndex != nil {
+	if r.hasOwnIndex() {
 		files = append(files, disk.Stored{Path: base.WithExt(pathsExt), Checksums: r.pathIndex.Checksums()})
 	}
 	if r.long != nil {
@@ -115,7 +132,7 @@ func (r *Run) Files(base disk.Path) []disk.Stored {
 
 // PathsFile returns the file that the index of paths is read from, or nil if there is none.
 func (r *Run) PathsFile() *disk.File {
-	if r.pathIndex == nil {
+	if !r.hasOwnIndex() {
 		return nil
 	}
 	return r.pathIndex.File()

@@ -25,13 +25,13 @@ type Labels [2]Label
 
 // LanguageLabel returns a language's label.
 func LanguageLabel(name string) Label {
-	return labelsOfOneKind + hashLabel([]byte(name))
+	return labelsOfOneKind + hashLabel(name)
 }
 
-func hashLabel(text []byte) Label {
+func hashLabel[Text string | []byte](text Text) Label {
 	var hash uint32
-	for _, b := range text {
-		hash = (hash + uint32(b)) * 0x9e3779b1
+	for i := range len(text) {
+		hash = (hash + uint32(text[i])) * 0x9e3779b1
 	}
 	return Label(hash >> (32 - labelBits))
 }
@@ -41,7 +41,10 @@ func ExtensionLabel(path []byte) (label Label, ok bool) {
 	if bytes.IndexByte(path, '\n') >= 0 {
 		return AnyExtension, true
 	}
-	dot := bytes.LastIndexAny(path, "./")
+	dot := len(path) - 1
+	for dot >= 0 && path[dot] != '.' && path[dot] != '/' {
+		dot--
+	}
 	if dot < 0 || path[dot] == '/' {
 		return 0, false
 	}
@@ -58,9 +61,13 @@ type LabelPeriod struct {
 	Period
 }
 
-// PublicLabels returns one for each label that a span's events may have given the blob, or taken from it. The span is
-// one of the spans. It reuses buffer's memory, and reads the others only until it has found each label to be live.
-func (spans Spans) PublicLabels(changed Span, buffer []LabelPeriod) []LabelPeriod {
+// PublicLabels returns one for each label that a span's events may have given the blob, or taken from it. The span is one of the
+// spans, and ofBlob is their PublicPeriod. It reuses buffer's memory, and reads the others only until it has found each label to be live.
+func (spans Spans) PublicLabels(changed Span, ofBlob Period, buffer []LabelPeriod) []LabelPeriod {
+	if only, ok := spans.onlyGroup(); ok {
+		labels := only.Labels()
+		return append(buffer[:0], LabelPeriod{labels[0], ofBlob}, LabelPeriod{labels[1], ofBlob})
+	}
 	all := spans.labelsTouchedBy(changed, buffer[:0])
 	undecided := len(all)
 	for i, s := range slices.Backward(spans) {
@@ -78,6 +85,20 @@ func (spans Spans) PublicLabels(changed Span, buffer []LabelPeriod) []LabelPerio
 		}
 	}
 	return all
+}
+
+// onlyGroup returns an event with the blob's class, if all of its events have one path and the same attributes, as most blobs' do.
+func (spans Spans) onlyGroup() (classed Ref, ok bool) {
+	for i, s := range spans {
+		first := Ref{s.run, s.first}
+		if first.groupEnd() != s.end || i > 0 && !first.groupKey().equals(Ref{spans[0].run, spans[0].first}.groupKey()) {
+			return Ref{}, false
+		}
+		if first.group().flags&classified != 0 {
+			classed, ok = first, true
+		}
+	}
+	return classed, ok
 }
 
 func compareLabel(p LabelPeriod, label Label) int { return cmp.Compare(p.Label, label) }

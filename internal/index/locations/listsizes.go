@@ -1,6 +1,7 @@
 package locations
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -22,10 +23,10 @@ type listSizes struct {
 	counts []int
 }
 
-type listKey struct {
-	kind Kind
-	id   uint32
-}
+// listKey is a number, which a map finds far sooner than a struct.
+type listKey uint64
+
+func keyOf(kind Kind, id uint32) listKey { return listKey(kind)<<32 | listKey(id) }
 
 func (r *Run) newListSizes(public *Sight, pacer *sched.Pacer) (sizes listSizes) {
 	if r.Positions() < longList {
@@ -46,7 +47,7 @@ func (r *Run) newListSizes(public *Sight, pacer *sched.Pacer) (sizes listSizes) 
 				}
 			}
 		}
-		sizes.byKey[listKey{Kind(key.kind), key.id}], sizes.byHead[&list[0]] = len(sizes.counts), len(sizes.counts)
+		sizes.byKey[keyOf(Kind(key.kind), key.id)], sizes.byHead[&list[0]] = len(sizes.counts), len(sizes.counts)
 		sizes.counts = append(sizes.counts, count)
 	}
 	return sizes
@@ -60,9 +61,13 @@ func (sizes listSizes) clone() listSizes {
 
 // remove takes out a public location.
 func (sizes listSizes) remove(e Ref) {
-	for kind := byLanguage; kind < kinds && len(sizes.counts) > 0; kind++ {
+	if len(sizes.counts) == 0 {
+		return
+	}
+	for set := e.properties() | 1<<byLanguage | 1<<byExtension; set != 0; set &= set - 1 {
+		kind := Kind(bits.TrailingZeros32(uint32(set)))
 		if id, has := e.key(kind); has {
-			if i, isLong := sizes.byKey[listKey{kind, id}]; isLong {
+			if i, isLong := sizes.byKey[keyOf(kind, id)]; isLong {
 				sizes.counts[i]--
 			}
 		}

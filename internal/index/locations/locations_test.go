@@ -183,7 +183,7 @@ func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
 		"Languages": func(_ *Run, spans Spans) { _ = slices.Collect(spans.Languages()) },
 		"Labels": func(_ *Run, spans Spans) {
 			for _, s := range spans {
-				spans.PublicLabels(s, nil)
+				spans.PublicLabels(s, spans.PublicPeriod(), nil)
 			}
 		},
 		"Best":   func(_ *Run, spans Spans) { spans.Best(5, pathRejecter{}, 3, nil) },

@@ -20,16 +20,20 @@ func sortPairs(pairs, spare []uint64, pacer *sched.Pacer) []uint64 {
 		return pairs
 	}
 	spare = spare[:len(pairs)]
+	var differing uint64
+	for _, pair := range pairs {
+		differing |= pair ^ pairs[0]
+	}
 	for shift := 32; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
 		var next [256]int
 		for part := range slices.Chunk(pairs, step) {
 			for _, pair := range part {
 				next[byte(pair>>shift)]++
 			}
 			pacer.Did(time.Duration(len(part)) * perPair)
-		}
-		if next[byte(pairs[0]>>shift)] == len(pairs) {
-			continue
 		}
 		start := 0
 		for digit, count := range next {

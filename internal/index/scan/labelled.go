@@ -38,30 +38,30 @@ type labeller struct {
 	// known has all that happened up to the epoch knownUntil.
 	known      publicLabels
 	knownUntil uint64
-	changes    map[locations.Label]*labelChange
+	changes    map[uint32]*labelChange // by label, since a map finds a key of 32 bits sooner
 	periods    []locations.LabelPeriod
 }
 
 // labelChange is what has happened to one label's docs. They may repeat.
 type labelChange struct {
+	known        *labelledDocs
 	gained, lost []uint32
 	endings      []segment.Ending
 }
 
-// update takes a doc, its blob's events in a new run, and all its blob's events.
-func (l *labeller) update(doc uint32, changed locations.Span, spans locations.Spans) {
+// update takes a doc, its blob's events in a new run, all its blob's events, and their public period.
+func (l *labeller) update(doc uint32, changed locations.Span, spans locations.Spans, ofBlob locations.Period) {
 	if first, end := l.segment.Blocks(doc); first == end { // No list has it. The empty file has millions of paths.
 		return
 	}
-	l.periods = spans.PublicLabels(changed, l.periods)
+	l.periods = spans.PublicLabels(changed, ofBlob, l.periods)
 	for _, period := range l.periods {
-		had := l.segment.Holds(l.known.of(period.Label).docs, doc)
+		change := l.changeOf(period.Label)
+		had := l.segment.Holds(change.known.docs, doc)
 		switch {
 		case period.IsOpen() && !had:
-			change := l.changeOf(period.Label)
 			change.gained = append(change.gained, doc)
 		case !period.IsOpen() && (had || period.Until > l.knownUntil):
-			change := l.changeOf(period.Label)
 			change.lost = append(change.lost, doc)
 			change.endings = append(change.endings, period.Ending(doc, l.knownUntil))
 		}
@@ -69,17 +69,21 @@ func (l *labeller) update(doc uint32, changed locations.Span, spans locations.Sp
 }
 
 func (l *labeller) changeOf(label locations.Label) *labelChange {
+	change := l.changes[uint32(label)]
+	if change != nil {
+		return change
+	}
 	if l.changes == nil {
-		l.changes = map[locations.Label]*labelChange{}
+		l.changes = map[uint32]*labelChange{}
 	}
-	if l.changes[label] == nil {
-		l.changes[label] = new(labelChange)
-	}
-	return l.changes[label]
+	change = &labelChange{known: l.known.of(label)}
+	l.changes[uint32(label)] = change
+	return change
 }
 
 // finish returns labels that are right for epochs from a horizon on.
 func (l *labeller) finish(horizon uint64) publicLabels {
+	maps.DeleteFunc(l.changes, func(_ uint32, change *labelChange) bool { return len(change.gained)+len(change.lost) == 0 })
 	if len(l.changes) == 0 {
 		return l.known
 	}
@@ -87,8 +91,8 @@ func (l *labeller) finish(horizon uint64) publicLabels {
 	if all == nil {
 		all = publicLabels{}
 	}
-	for label, change := range l.changes {
-		old := l.known.of(label)
+	for number, change := range l.changes {
+		label, old := locations.Label(number), change.known
 		next := &labelledDocs{l.segment.Changed(old.docs, change.gained, change.lost), old.endings.With(change.endings, horizon)}
 		if next.docs.IsEmpty() && len(next.endings) == 0 {
 			delete(all, label)

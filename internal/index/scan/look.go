@@ -57,7 +57,7 @@ func (s *shardView) lookAt() {
 		for j := range contentSights {
 			s.addOwnDocs(&contentSights[j], &s.Sights.contents[j].private[i], lists, sight)
 		}
-		if sight.Estimate() < int(run.Positions()) {
+		if sight.Estimate() < int(run.Positions()) || run.BorrowsIndex() {
 			s.runSights[i] = sight
 		}
 	}

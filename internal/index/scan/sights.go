@@ -145,6 +145,9 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 			next.private[i] = known.private[met]
 			continue
 		}
+		if run.OnlyReranks() {
+			continue
+		}
 		var positions locations.Positioner
 		var private []listedDoc
 		for doc, span := range d.inBoth(in.Segment, run) {
@@ -153,8 +156,9 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 			}
 			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
 				d.spans = d.stack.Find(in.Key(doc).ID, d.spans)
-				endings = d.updatePublic(&next, doc, from.lastEpoch, endings)
-				labels.update(doc, span, d.spans)
+				period := d.spans.PublicPeriod()
+				endings = next.updatePublic(doc, period, from.lastEpoch, endings)
+				labels.update(doc, span, d.spans, period)
 			}
 		}
 		next.private[i] = newPrivateDocs(private, d.pacer)
@@ -164,9 +168,8 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 	return next
 }
 
-// updatePublic puts the doc of d.spans in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
-func (d *derivation) updatePublic(in *contentSights, doc uint32, known uint64, endings []segment.Ending) []segment.Ending {
-	period := d.spans.PublicPeriod()
+// updatePublic puts a doc in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
+func (in *contentSights) updatePublic(doc uint32, period locations.Period, known uint64, endings []segment.Ending) []segment.Ending {
 	if period.IsOpen() {
 		in.public.Add(in.segment.Extent(doc))
 	} else if in.public.Has(doc) || period.Until > known {
@@ -176,9 +179,10 @@ func (d *derivation) updatePublic(in *contentSights, doc uint32, known uint64, e
 	return endings
 }
 
-// inBoth yields a segment's docs whose blobs have events in a run, with those. It walks the smaller.
+// inBoth yields a segment's docs whose blobs have events in a run, with those. It walks whichever is quicker.
 func (d *derivation) inBoth(seg *segment.Segment, run *locations.Run) iter.Seq2[uint32, locations.Span] {
-	const perBlob = 200 * time.Nanosecond
+	// Going by blob reads all tables in order, and going by doc misses the processor's cache in each.
+	const perBlob, lookupsPerProbe = 200 * time.Nanosecond, 4
 	byDoc := func(yield func(uint32, locations.Span) bool) {
 		for doc := range seg.Len() {
 			d.pacer.Did(perBlob)
@@ -197,7 +201,7 @@ func (d *derivation) inBoth(seg *segment.Segment, run *locations.Run) iter.Seq2[
 			}
 		}
 	}
-	if int(seg.Len()) < run.Blobs() {
+	if int(seg.Len()) < run.Blobs()/lookupsPerProbe {
 		return byDoc
 	}
 	return byBlob

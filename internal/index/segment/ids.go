@@ -1,38 +1,46 @@
 package segment
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 
 	"github.com/spur-search/spur/internal/base/blob"
 )
 
-// idTable finds a doc by its id, whichever tier it is in. It is a hash table with linear probing,
-// of doc numbers plus one, and takes 6 bytes a doc.
-type idTable []uint32
+// idTable finds a doc by its id, whichever tier it is in. It is a hash table with linear probing, and takes 6 bytes a doc.
+//
+// Ids are hashes already, so their first bytes give the place. Whoever looks for ids in order then reads the table in order too.
+// An entry has a doc's number plus one. Its other bits are more of the id, so that a wrong doc's row is seldom read.
+type idTable struct {
+	entries []uint32
+	docBits uint32 // a mask
+}
 
-func (t idTable) home(id *blob.ID) uint64 {
-	place, _ := bits.Mul64(le.Uint64(id[:])*0x9e3779b97f4a7c15, uint64(len(t)))
+func (t *idTable) home(id *blob.ID) uint64 {
+	place, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(len(t.entries)))
 	return place
 }
 
-func (t idTable) after(place uint64) uint64 {
-	if place+1 == uint64(len(t)) {
+func (t *idTable) after(place uint64) uint64 {
+	if place+1 == uint64(len(t.entries)) {
 		return 0
 	}
 	return place + 1
 }
 
+func (t *idTable) tag(id *blob.ID) uint32 { return le.Uint32(id[8:]) &^ t.docBits }
+
 func (s *Segment) id(doc uint32) *blob.ID { return (*blob.ID)(s.docRow(doc)[1:]) }
 
 func (s *Segment) buildIDs() {
-	table := make(idTable, s.docs+s.docs/2+1)
+	table := idTable{entries: make([]uint32, s.docs+s.docs/2+1), docBits: 1<<bits.Len32(s.docs) - 1}
 	for doc := range s.docs {
 		place := table.home(s.id(doc))
-		for table[place] != 0 {
+		for table.entries[place] != 0 {
 			place = table.after(place)
 		}
-		table[place] = doc + 1
+		table.entries[place] = table.tag(s.id(doc)) | (doc + 1)
 	}
 	s.ids = table
 }
@@ -50,8 +58,10 @@ func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
 func (s *Segment) Copies(id blob.ID) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		s.idsBuilt.Do(s.buildIDs)
-		for place := s.ids.home(&id); s.ids[place] != 0; place = s.ids.after(place) {
-			if doc := s.ids[place] - 1; *s.id(doc) == id && !yield(doc) {
+		table := &s.ids
+		for place, tag := table.home(&id), table.tag(&id); table.entries[place] != 0; place = table.after(place) {
+			entry := table.entries[place]
+			if doc := entry&table.docBits - 1; entry&^table.docBits == tag && *s.id(doc) == id && !yield(doc) {
 				return
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
@@ -152,28 +151,6 @@ func (c *change) prepare() error {
 	return nil
 }
 
-// changeAccess gives each live location of a repository an event with its new Word,
-// which for a deletion is a tombstone.
-func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) error {
-	word, checked := access.Word(a.Word), false
-	owner := c.table.Owner(word)
-	for at := range c.current.stack.LiveIn(latest, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, a.Repo) }) {
-		if !checked && slices.ContainsFunc(later, func(b *wire.AccessChange) bool { return b.Repo == a.Repo }) {
-			return nil
-		}
-		checked = true
-		if at.Word() != word || at.Owner() != owner {
-			e := at.Event()
-			e.Withdraws = !word.IsPublic() && word.List() != e.Word.List()
-			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
-			if err := c.rewrite(e); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // rewrite adds one of any number of events. Their memory is bounded, since they become a run whenever they are many.
 func (c *change) rewrite(e locations.Event) error {
 	c.loose = append(c.loose, e)
@@ -219,10 +196,8 @@ func (c *change) publish(seq uint64) error {
 	}
 	for _, r := range p.runs {
 		if word != p.word || owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
-			for e := range r.Events() {
-				if err := c.rewrite(published(e)); err != nil {
-					return err
-				}
+			if err := c.refileStaged(r, locations.Filing{Word: word, Owner: owner, Epoch: c.step.Epoch}); err != nil {
+				return err
 			}
 			continue
 		}

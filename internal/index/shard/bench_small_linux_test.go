@@ -126,13 +126,6 @@ func (m *machine) load(b *testing.B) {
 	require.NoError(b, group.Wait())
 }
 
-func maintainNow(ctx context.Context, s *Shard) (err error) {
-	for worked := true; worked && err == nil; {
-		worked, err = s.Maintain(ctx)
-	}
-	return err
-}
-
 // pushToAll publishes a push for each of count repositories. Only a load is spread over threads.
 func (m *machine) pushToAll(b *testing.B, first, count int, slice func(repo, shard int) benchPush) {
 	m.epoch++

@@ -86,6 +86,8 @@ type weight struct {
 	// deadFor is how long it has been known to hold dead bytes.
 	age, deadFor                 time.Duration
 	isRun, onDisk, madeWhileBusy bool
+	// needsIndex is as for a locations.Run.
+	needsIndex bool
 	// phase is in [0, 1), and differs from part to part. All shards fill and decay alike,
 	// so without it they would all start their large merges together.
 	phase float64
@@ -142,7 +144,7 @@ func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
 	isQuiet := quiet >= waitFor(p.size, quietRate)
 	rested := p.age >= waitFor(p.size, busyRate)
 	switch {
-	case rest >= (fanIn-1)*size:
+	case rest >= (fanIn-1)*size, p.needsIndex:
 		return true
 	case !p.onDisk:
 		return quiet >= idleAfter || p.age >= maxInMemory
@@ -301,7 +303,7 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 	weights := make([]weight, len(free))
 	for i, r := range free {
 		weights[i] = s.weigh(r.part)
-		weights[i].isRun = true
+		weights[i].isRun, weights[i].needsIndex = true, r.NeedsIndex()
 	}
 	return free, weights
 }

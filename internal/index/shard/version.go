@@ -297,20 +297,20 @@ func (c content) with(gained scan.Promotions) content {
 
 // promote returns c with the promotions that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
-	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
-	var spans locations.Spans
-	visit := func(doc uint32, id blob.ID) {
-		spans = locations.Stack{r}.Find(id, spans)
-		unpromoted.Promote(gained, doc, spans.Tiers())
+	const lookupsPerProbe = 8
+	if r.Positions() == 0 {
+		return c
 	}
-	if int(c.Len()) < r.Blobs() {
+	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
+	if int(c.Len()) < r.Blobs()/lookupsPerProbe {
 		for doc := range c.Len() {
-			visit(doc, c.Key(doc).ID)
+			span, _ := r.Span(c.Key(doc).ID)
+			unpromoted.Promote(gained, doc, span.Tiers())
 		}
 	} else {
-		for id := range r.BlobTiers() {
+		for id, tiers := range r.BlobTiers() {
 			if doc, ok := c.Find(id); ok {
-				visit(doc, id)
+				unpromoted.Promote(gained, doc, tiers)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
@@ -221,6 +222,14 @@ func (w *world) settle(s *Shard) {
 			return
 		}
 	}
+}
+
+// maintainNow does the background work that is due with no more time passing.
+func maintainNow(ctx context.Context, s *Shard) (err error) {
+	for worked := true; worked && err == nil; {
+		worked, err = s.Maintain(ctx)
+	}
+	return err
 }
 
 // checkpoint saves a replica and copies the saved files to a new folder.

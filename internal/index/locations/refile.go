@@ -1,0 +1,127 @@
+package locations
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Filing is what a change of access gives each location of a repository, from an epoch on. With Word 0 it ends them.
+type Filing struct {
+	Word  access.Word
+	Owner uint32
+	Epoch uint64
+}
+
+// Holds reports whether a location is filed so already.
+func (f Filing) Holds(at Ref) bool { return at.Word() == f.Word && at.Owner() == f.Owner }
+
+// Of returns the event that files a location anew.
+func (f Filing) Of(at Ref) Event {
+	e := at.Event()
+	e.Withdraws = !f.Word.IsPublic() && f.Word.List() != e.Word.List()
+	e.Word, e.Owner, e.Epoch = f.Word, f.Owner, f.Epoch
+	return e
+}
+
+// IsWorthRefiling reports whether Refile is quicker than Build for so many of the run's positions.
+// It takes a few nanoseconds for each of the others, and a run of its own costs every search a little.
+func (r *Run) IsWorthRefiling(positions int) bool {
+	const least, leastShare = 2048, 256
+	return positions >= least && positions*leastShare >= len(r.ranked)
+}
+
+// Refile makes a run that gives a Filing to some live positions of one repository, which must be increasing and have one Word.
+// It is stored as for Build.
+//
+// The log waits for it, so it spares the two slow parts of Build. The events are in order already. And the new run
+// borrows the old one's index of paths, in which its own are in the same order, with others' between them.
+// That loan is only in memory. The run's files have no index, and it NeedsIndex until a merge has given it one.
+func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to Filing) (*Run, error) {
+	events := segment.NewSubset(uint32(r.Len()))
+	for _, position := range positions {
+		events.Add(r.ranked[position])
+	}
+	wasPublic := r.At(positions[0]).Word().IsPublic()
+	// Among private lines, the time to read a list would tell strangers of paths that they can't see.
+	mayBorrow := wasPublic || !to.Word.IsPublic()
+	refiled, err := r.refile(ctx, base, &events, mayBorrow, to.Of)
+	if err != nil {
+		return nil, err
+	}
+	if mayBorrow {
+		refiled.borrowIndex(r, linesOfSome(r.lines, positions))
+	}
+	refiled.onlyReranks = wasPublic && to.Word.IsPublic()
+	return refiled, nil
+}
+
+// RefileAll is Refile for all events of a push's run, which no search has seen. Its tombstones only get the epoch.
+func (r *Run) RefileAll(ctx context.Context, base disk.Path, to Filing) (*Run, error) {
+	events := segment.NewSubset(uint32(r.Len()))
+	events.AddRange(0, uint32(r.Len()))
+	refiled, err := r.refile(ctx, base, &events, true, func(at Ref) Event {
+		e := at.Event()
+		e.Epoch = to.Epoch
+		if e.Word != 0 {
+			e.Word, e.Owner = to.Word, to.Owner
+		}
+		return e
+	})
+	if err != nil {
+		return nil, err
+	}
+	refiled.borrowIndex(r, slices.Clone(r.lines))
+	return refiled, nil
+}
+
+func (r *Run) refile(ctx context.Context, base disk.Path, events *segment.Subset, willBorrow bool, filed func(Ref) Event) (*Run, error) {
+	count := events.Estimate()
+	room := capacity{count, count, count, 0}
+	for n := events.Seek(0); n != segment.End; n = events.Seek(n + 1) {
+		room.pathBytes += len(r.storedPath(r.events[n].group))
+	}
+	return build(ctx, base, room, func(b *builder) error {
+		b.omitsIndex = willBorrow && r.pathIndex != nil
+		for n := events.Seek(0); n != segment.End; n = events.Seek(n + 1) {
+			e := filed(Ref{r, n})
+			b.add(&e)
+		}
+		return nil
+	})
+}
+
+// linesOfSome returns a table of lines in which only some positions count. Most lines may then have none.
+func linesOfSome(lines, positions []uint32) []uint32 {
+	own, before := make([]uint32, len(lines)), 0
+	for line, first := range lines {
+		for before < len(positions) && positions[before] < first {
+			before++
+		}
+		own[line] = uint32(before)
+	}
+	return own
+}
+
+func (r *Run) borrowIndex(from *Run, lines []uint32) {
+	if from.pathIndex != nil && r.NeedsIndex() {
+		from.pathIndex.Retain()
+		r.pathIndex, r.lines, r.borrowsIndex = from.pathIndex, lines, true
+	}
+}
+
+// BorrowsIndex reports whether the run's index has paths that aren't its own. A caller then needs a Sight of it, even to see all.
+func (r *Run) BorrowsIndex() bool { return r.borrowsIndex }
+
+// NeedsIndex reports whether the run has many paths and no index of its own, and so should soon be merged.
+func (r *Run) NeedsIndex() bool { return r.borrowsIndex || len(r.lines) == 0 && r.hasManyPaths() }
+
+// OnlyReranks reports whether each event is known to follow a public one, and to be public too.
+// Such a run changes nothing of who may see what content.
+func (r *Run) OnlyReranks() bool { return r.onlyReranks }
+
+// HasLongPaths reports whether some of its paths are only on disk.
+func (r *Run) HasLongPaths() bool { return r.long != nil }
