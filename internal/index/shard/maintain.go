@@ -72,7 +72,7 @@ func (s *Shard) nextRunMerge(quiet time.Duration) job {
 	if merge != nil {
 		return merge
 	}
-	if from := newestToMerge(runs, s.now(), maxLooseEvents); from < len(runs)-1 {
+	if from := newestToMerge(runs, s.now(), smallRun, maxLooseEvents); from < len(runs)-1 {
 		return s.runMerge(runs[from:], false)
 	}
 	return nil
@@ -199,7 +199,8 @@ func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, old
 	for _, r := range inputs {
 		size += r.Size()
 	}
-	at := s.mergedPlace(partsOf(inputs), size > maxRunInMemory, quiet)
+	isLargeFile := func(r run) bool { return r.onDisk && r.Len() > maxLooseEvents }
+	at := s.mergedPlace(partsOf(inputs), size > maxRunInMemory || slices.ContainsFunc(inputs, isLargeFile), quiet)
 	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
 	if err != nil {
 		return run{}, err
@@ -283,7 +284,9 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	for i, c := range inputs {
 		parts[i], segments[i] = c.part, c.Segment
 	}
-	large := textBytes(inputs) > s.unindexedLimit()
+	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
+	large := textBytes(inputs) > s.unindexedLimit() || slices.ContainsFunc(inputs, isIndexedFile)
+	s.copied = s.now()
 	return s.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		kept, err := s.docsToKeep(ctx, snap, inputs)
 		if err != nil {

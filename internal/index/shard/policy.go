@@ -55,24 +55,11 @@ const (
 	maxSegmentSweep = 21 * 24 * time.Hour
 	// minWait is longer than the gaps in a bulk load.
 	minWait = 2 * time.Second
-	// What a trickle of pushes brings stays on the heap until the shard is idle, or at most for
-	// maxInMemory. Writing it out sooner would leave more small files for each search to look in.
-	idleAfter   = 10 * time.Second
-	maxInMemory = 2 * time.Minute
 	// searchedText may wait for an index in a shard that is being searched, and so copied often.
 	searchedText = 1 << 20
 	// A run is small beside its content, but costs a search as much as a segment. So its waste counts more.
 	runGain = 4
 
-	// Every search looks in every run, so runs of up to tinyRun events aren't worth keeping apart. Merging so many takes 0.2 ms.
-	tinyRun = 64
-	// maxWaitingRuns in memory may wait for Maintain to merge them.
-	maxWaitingRuns = 4
-
-	// maxBuffered segments in memory cost a search some 20 µs.
-	maxBuffered = 12
-	// Fewer than that wait this long for a merge, which copies a few hundred KB.
-	bufferedWait = 400 * time.Millisecond
 	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
 	// ignored. Each further one counts as this many docs of waste, so a busy shard is merged when 1
 	// doc in 256 is in the wrong partition.
@@ -117,16 +104,23 @@ func waitFor(size, rate int64) time.Duration {
 
 // chooseSuffix returns the index from which parts should be merged now, or their count.
 func chooseSuffix(parts []weight, quiet time.Duration) int {
-	var total, rest int64
+	var total, rest, fresh int64
 	for _, p := range parts {
 		total += p.size
 	}
 	from := len(parts)
 	for i, p := range slices.Backward(parts) {
-		if p.worthMerging(rest, quiet) || p.dueForSweep(total, quiet) {
+		counted := rest
+		if p.onDisk { // Another push would soon take the place of what is fresh, so that is no reason to rewrite a file.
+			counted -= fresh
+		}
+		if p.worthMerging(counted, quiet) || p.dueForSweep(total, quiet) {
 			from = i
 		}
 		rest += p.size
+		if p.isFresh(quiet) {
+			fresh += p.size
+		}
 	}
 	return from
 }
@@ -147,7 +141,7 @@ func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
 	case rest >= (fanIn-1)*size, p.needsIndex:
 		return true
 	case !p.onDisk:
-		return quiet >= idleAfter || p.age >= maxInMemory
+		return !p.isFresh(quiet)
 	case waste == 0:
 		return false
 	case p.size > largePart && !p.isRun:
@@ -239,29 +233,6 @@ func (s *Shard) unindexedLimit() int64 {
 	}
 }
 
-// chooseUnindexed returns the segments without an index that should be merged now. If their text
-// passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
-// It then takes the segments in memory, if they are many or have waited a while, and leaves out
-// one that is far larger than the rest. The caller holds write.
-func (s *Shard) chooseUnindexed(limit int64) []content {
-	waiting, _ := s.freeContents()
-	waiting = slices.DeleteFunc(waiting, content.Indexed)
-	if textBytes(waiting) > limit {
-		return waiting
-	}
-	waiting = slices.DeleteFunc(waiting, func(c content) bool { return c.onDisk })
-	switch n := len(waiting); {
-	case n > maxBuffered:
-		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
-	case n < 2 || s.now().Sub(waiting[1].made) < bufferedWait:
-	case waiting[0].TextBytes() <= max(smallPart/4, fanIn*textBytes(waiting[1:])):
-		return waiting
-	case n > 2:
-		return waiting[1:]
-	}
-	return nil
-}
-
 // withNextMerge adds, to segments that are about to get an index, the indexed ones that the result
 // would at once be merged with. That saves writing their lists and reading them again. The caller holds write.
 func (s *Shard) withNextMerge(unindexed []content, quiet time.Duration) []content {
@@ -306,25 +277,6 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 		weights[i].isRun, weights[i].needsIndex = true, r.NeedsIndex()
 	}
 	return free, weights
-}
-
-// newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most so many events.
-// That is the last run if no other is. The caller holds write.
-func newestToMerge(runs []run, now time.Time, maxEvents int) int {
-	if len(runs) == 0 {
-		return 0
-	}
-	from := len(runs) - 1
-	events := runs[from].Len()
-	for ; from > 0; from-- {
-		older := runs[from-1]
-		needsFile := older.onDisk || now.Sub(older.made) >= maxInMemory
-		if older.claimed || needsFile || older.Len() > max(tinyRun, fanIn*events) || events+older.Len() > maxEvents {
-			break
-		}
-		events += older.Len()
-	}
-	return from
 }
 
 func expired(runs []run, horizon uint64) (events int) {

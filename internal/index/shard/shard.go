@@ -91,6 +91,7 @@ type Shard struct {
 	pins       map[blob.ID]int // counts the staged pushes' pins
 	staged     map[uint64]*stagedPush
 	changed    time.Time // when content or locations last came
+	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
 	holds      int       // see HoldContent

@@ -77,13 +77,12 @@ func (s *Shard) savedPlace(saved savedPart) place {
 	return place{name: saved.Name, base: s.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true}
 }
 
-// mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input.
+// mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input that was there.
 func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
 	at := s.newPlace(large || quiet)
 	oldest := at.made
 	for _, p := range inputs {
-		at.onDisk = at.onDisk || p.onDisk
-		if p.made.Before(oldest) {
+		if !p.onDisk && p.made.Before(oldest) {
 			oldest = p.made
 		}
 	}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+	"time"
+)
+
+// What small pushes bring is fresh: it stays on the heap, where parts are merged by copying, with no index of text and no file.
+// Only Save writes it. A part that a search must look in costs about as much each second as copying a few hundred KB does, or merging as many events.
+// So fresh parts are merged at once while they are that small, and larger ones when the rest have grown to an eighth of them.
+const (
+	// A part is fresh until the shard is idle, or at most for maxInMemory. Writing it out sooner would leave more small files for each search to look in.
+	idleAfter   = 10 * time.Second
+	maxInMemory = 2 * time.Minute
+
+	// Apply merges runs of up to tinyRun events, which takes 0.2 ms. Maintain merges those of up to smallRun.
+	tinyRun, smallRun = 64, 256
+	// Up to smallCopy bytes of text are copied to save one segment.
+	smallCopy = 256 << 10
+	// maxWaitingRuns in memory may wait for Maintain to merge them.
+	maxWaitingRuns = 4
+
+	// maxBuffered segments in memory cost a search some 20 µs.
+	maxBuffered = 12
+	// Fewer than that are merged at most every copyEvery.
+	copyEvery = 400 * time.Millisecond
+)
+
+func (p weight) isFresh(quiet time.Duration) bool {
+	return !p.onDisk && quiet < idleAfter && p.age < maxInMemory
+}
+
+// chooseUnindexed returns the segments without an index that should be merged now. If their text
+// passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
+// It then leaves out a segment that is far larger than the rest. The caller holds write.
+func (s *Shard) chooseUnindexed(limit int64) []content {
+	waiting, _ := s.freeContents()
+	waiting = slices.DeleteFunc(waiting, content.Indexed)
+	if textBytes(waiting) > limit {
+		return waiting
+	}
+	anyInMemory := slices.ContainsFunc(waiting, func(c content) bool { return !c.onDisk })
+	switch n := len(waiting); {
+	case n < 2 || !anyInMemory:
+	case n > maxBuffered:
+		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
+	case s.now().Sub(s.copied) < copyEvery:
+	case !s.searchedLately() && s.now().Sub(waiting[1].made) < copyEvery: // More may come, and waiting costs nothing.
+	case waiting[0].TextBytes() <= max(smallCopy, fanIn*textBytes(waiting[1:])):
+		return waiting
+	case n > 2:
+		return waiting[1:]
+	}
+	return nil
+}
+
+// newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most maxEvents.
+// Any of up to small events is worth it. The result is the last run if no other is. The caller holds write.
+func newestToMerge(runs []run, now time.Time, small, maxEvents int) int {
+	if len(runs) == 0 {
+		return 0
+	}
+	from := len(runs) - 1
+	if runs[from].onDisk {
+		return from
+	}
+	events := runs[from].Len()
+	for ; from > 0; from-- {
+		older := runs[from-1]
+		needsFile := !older.onDisk && now.Sub(older.made) >= maxInMemory
+		if older.claimed || needsFile || older.Len() > max(small, fanIn*events) || events+older.Len() > maxEvents {
+			break
+		}
+		events += older.Len()
+	}
+	return from
+}
