@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/spur-search/spur/internal/base/quiet"
 	"github.com/spur-search/spur/internal/rpc/mux"
 )
 
@@ -60,7 +61,10 @@ type diverter struct {
 }
 
 func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	under := &socket{Conn: raw, way: raw}
+	under, err := quietly(raw)
+	if err != nil {
+		return nil, nil, err
+	}
 	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != muxProtocol {
 		return conn, info, err
@@ -68,18 +72,32 @@ func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo,
 	if err := raw.SetDeadline(time.Time{}); err != nil {
 		return nil, nil, err
 	}
-	under.way, err = quietly(raw)
-	if err != nil {
-		return nil, nil, err
-	}
 	go d.server.mux.Serve(d.server.ctx, abrupt{conn, raw})
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-// socket lies under TLS, so that the way to read and write can be chosen after the handshake.
+// quietCredentials puts a client's TLS over a socket.
+type quietCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (q quietCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	under, err := quietly(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	return q.TransportCredentials.ClientHandshake(ctx, authority, under)
+}
+
+// socket is a TCP connection that is read and written through package quiet.
 type socket struct {
 	net.Conn
 	way io.ReadWriter
+}
+
+func quietly(raw net.Conn) (*socket, error) {
+	way, err := quiet.Over(raw.(quiet.Conn))
+	return &socket{Conn: raw, way: way}, err
 }
 
 func (s *socket) Read(p []byte) (int, error)  { return s.way.Read(p) }
@@ -120,8 +138,8 @@ func (p *Pool) dialMux(ctx context.Context, addr string) (io.ReadWriteCloser, er
 	}
 	config := cmp.Or(p.config.Clone(), &tls.Config{})
 	config.NextProtos = []string{muxProtocol}
-	way, err := quietly(raw)
-	conn := tls.Client(&socket{Conn: raw, way: way}, config)
+	under, err := quietly(raw)
+	conn := tls.Client(under, config)
 	if err == nil {
 		err = conn.HandshakeContext(ctx)
 	}

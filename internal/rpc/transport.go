@@ -76,7 +76,7 @@ func (t *Trust) NewPool() *Pool { return NewPool(t.TLS()) }
 func NewPool(config *tls.Config) *Pool {
 	creds := insecure.NewCredentials()
 	if config != nil {
-		creds = credentials.NewTLS(config)
+		creds = quietCredentials{credentials.NewTLS(config)}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Pool{config: config, ctx: ctx, cancel: cancel, options: []grpc.DialOption{

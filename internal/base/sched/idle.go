@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -16,7 +15,7 @@ const idleLasts = time.Millisecond
 // out only after all that was ready to run, and together with the requests that have arrived meanwhile. Work is never starved: it gets a turn each time.
 type Idler struct {
 	mu       sync.Mutex
-	writer   *os.File
+	pipe     *pipe
 	lastIdle time.Time
 	// next is closed when the byte that is under way has come. It is nil if there is none.
 	next chan struct{}
@@ -24,17 +23,17 @@ type Idler struct {
 
 // NewIdler returns an Idler, which must be closed.
 func NewIdler() (*Idler, error) {
-	reader, writer, err := os.Pipe()
+	i := new(Idler)
+	opened, err := newPipe(i.noteIdle)
 	if err != nil {
 		return nil, err
 	}
-	i := &Idler{writer: writer}
-	go onEachByte(reader, i.noteIdle)
+	i.pipe = opened
 	return i, nil
 }
 
 // Close makes Await return at once from now on.
-func (i *Idler) Close() error { return i.writer.Close() }
+func (i *Idler) Close() error { return i.pipe.close() }
 
 // Await returns once the process has just been idle.
 func (i *Idler) Await() {
@@ -49,7 +48,7 @@ func (i *Idler) ask() <-chan struct{} {
 	if i.next != nil || time.Since(i.lastIdle) < idleLasts {
 		return i.next
 	}
-	if _, err := i.writer.Write([]byte{0}); err == nil {
+	if i.pipe.send() == nil {
 		i.next = make(chan struct{})
 	}
 	return i.next

@@ -16,6 +16,7 @@ func TestWorkThatAwaitsIdlenessLetsEachRequestInFirst(t *testing.T) {
 	require.NoError(t, err)
 	network, client, err := os.Pipe()
 	require.NoError(t, err)
+	defer network.Close()
 	defer client.Close()
 	var answered atomic.Int64
 	go onEachByte(network, func() { answered.Add(1) })

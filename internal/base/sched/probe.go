@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"os"
 	"sync"
 	"time"
 )
@@ -9,11 +8,17 @@ import (
 // A probe is sent at most every probeEvery, and says nothing of a time more than probeLife later.
 const probeEvery, probeLife = 10 * time.Millisecond, 100 * time.Millisecond
 
+// calmWait is about as long as one request takes.
+const calmWait = time.Millisecond
+
 // Probe measures how long a request waits before this process begins on it. No request can tell that itself, since
 // most of the wait is before it is read. So a byte goes the same way: through the kernel, Go's poller and its run queue.
 type Probe struct {
+	// WhenCalm, if set, spaces the probes while their waits are short. Each wakes a thread.
+	WhenCalm time.Duration
+
 	mu   sync.Mutex
-	pipe *os.File // nil before Start
+	pipe *pipe // nil before Start
 	// sent is when the last byte was, and took how long the last to arrive took.
 	sent     time.Time
 	underway bool
@@ -22,27 +27,14 @@ type Probe struct {
 
 // Start makes the probe work, until stop is called.
 func (p *Probe) Start() (stop func(), err error) {
-	reader, writer, err := os.Pipe()
+	opened, err := newPipe(p.noteArrival)
 	if err != nil {
 		return nil, err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pipe = writer
-	go onEachByte(reader, p.noteArrival)
-	return func() { _ = writer.Close() }, nil
-}
-
-// onEachByte reads a pipe until it is closed.
-func onEachByte(reader *os.File, do func()) {
-	defer reader.Close()
-	one := make([]byte, 1)
-	for {
-		if _, err := reader.Read(one); err != nil {
-			return
-		}
-		do()
-	}
+	p.pipe = opened
+	return func() { _ = opened.close() }, nil
 }
 
 func (p *Probe) noteArrival() {
@@ -62,8 +54,12 @@ func (p *Probe) Wait() time.Duration {
 	if age > p.took+probeLife {
 		p.took = 0
 	}
-	if age >= probeEvery && p.pipe != nil {
-		_, err := p.pipe.Write([]byte{0})
+	every := probeEvery
+	if p.took < calmWait {
+		every = max(every, p.WhenCalm)
+	}
+	if age >= every && p.pipe != nil {
+		err := p.pipe.send()
 		p.sent, p.underway = time.Now(), err == nil
 	}
 	return p.took

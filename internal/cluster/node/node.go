@@ -43,6 +43,8 @@ const (
 	leastMerges = 8
 	// restores bounds the downloads, each of which is itself parallel.
 	restores = 2
+	// calmProbeEvery is how late an overload may be noticed. A gateway takes as long to average the reports of one.
+	calmProbeEvery = 50 * time.Millisecond
 )
 
 // Config describes a shard process.
@@ -107,6 +109,7 @@ func New(config Config) *Node {
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
 	n.cuts = semaphore.NewWeighted(1)
+	n.probe.WhenCalm = calmProbeEvery
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.hosted.Store(&map[uint32]*host{})
