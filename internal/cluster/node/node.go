@@ -162,6 +162,7 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	tasks.Go(func() { cancel(f.watchHistory(ctx)) })
 	tasks.Go(func() { keepTable(ctx, f.cache) })
 	tasks.Go(func() { f.keepSeen(ctx) })
+	tasks.Go(func() { f.keepMerging(ctx) })
 	tasks.Go(func() { f.keepDroppingRescued(ctx) })
 	tasks.Go(func() { f.keepOffering(ctx) })
 	defer n.hosted.Store(&map[uint32]*host{})

@@ -39,8 +39,11 @@ type replica struct {
 	// cold is set while it is being warmed, and neither answers nor reports: see warm.go.
 	cold atomic.Bool
 	// moved fires when a step is queued or applied. Most steps bring a replica nothing and aren't queued, so
-	// its own goroutines sleep on the next two: queued fires for a step that is, and changed when the engine may have something to merge.
-	moved, queued, changed wait.Signal
+	// applySteps sleeps on queued, which fires only for a step that is.
+	moved, queued wait.Signal
+	// mergeOffers wakes a merger. nextIdleLook belongs to keepMerging.
+	mergeOffers  chan struct{}
+	nextIdleLook time.Time
 	// behindSince is when a request first found it behind, or nil if the last one didn't.
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
@@ -70,6 +73,7 @@ type step struct {
 func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 	r := &replica{host: h, engine: engine, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
+	r.mergeOffers = make(chan struct{})
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
 	at := engine.Position()
@@ -210,7 +214,6 @@ func (r *replica) apply(s step) bool {
 	}
 	r.applied.Store(s.Epoch)
 	r.moved.Fire()
-	r.changed.Fire()
 	r.feed.progress.Fire()
 	return true
 }

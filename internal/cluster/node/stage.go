@@ -172,7 +172,6 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 }
 
 func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool) error {
-	defer r.changed.Fire()
 	ops := map[uint32][]*wire.Op{}
 	for _, op := range r.ownOps(shares[0].slice, slice.Ops) {
 		ops[op.Tag] = append(ops[op.Tag], op)

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/store/scrub"
@@ -19,13 +18,6 @@ import (
 )
 
 const (
-	// mergers is three, so that small merges go on during a large one of segments and one of runs.
-	mergers    = 3
-	mergeEvery = time.Second
-	// A replica with nothing to merge looks only every idleMergeEvery, for what the horizon has passed.
-	idleMergeEvery = 15 * time.Second
-	// A replica that keeps up with its pushes has up to calmSegments. With urgentSegments, its merges get all that they can.
-	calmSegments, urgentSegments = 14, 22
 	// saveEvery bounds what a restart must replay to about what its feeder still holds.
 	saveEvery = 30 * time.Second
 	// noteEvery is about the time in which searches at the peak read a cache's worth of pages.
@@ -64,32 +56,6 @@ func (r *replica) attempt(job string, work func() error) {
 
 // jitter spreads the work of thousands of replicas that started together.
 func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
-
-// awaitMerge waits until a merge may be due, and reports false if the replica ends first.
-func (r *replica) awaitMerge() bool {
-	idle, cancel := context.WithTimeout(r.ctx, jitter(min(idleMergeEvery, r.feed.CheckpointEvery)))
-	defer cancel()
-	_ = r.changed.Until(idle, func() bool { return r.engine.Stats().Merging }) // It looks either way.
-	return wait.Sleep(r.ctx, jitter(mergeEvery))
-}
-
-// mergeUrgency rises with the segments, each of which every search must look in.
-func (r *replica) mergeUrgency() float64 {
-	return float64(r.engine.Stats().Segments-calmSegments) / (urgentSegments - calmSegments)
-}
-
-func (r *replica) merge() {
-	ctx := sched.WithUrgency(r.ctx, r.mergeUrgency)
-	for r.awaitMerge() {
-		for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
-			r.attempt("merge", func() (err error) {
-				worked, err = r.engine.Maintain(ctx)
-				worked = worked && err == nil
-				return err
-			})
-		}
-	}
-}
 
 // keep saves the replica, and uploads its checkpoints.
 func (r *replica) keep() {

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/base/wait"
+)
+
+const (
+	// mergers is three, so that small merges go on during a large one of segments and one of runs.
+	mergers    = 3
+	mergeEvery = 500 * time.Millisecond
+	// A replica with nothing to merge looks only every idleMergeEvery, for what the horizon has passed.
+	idleMergeEvery = 15 * time.Second
+	// A replica that keeps up with its pushes has up to calmSegments. With urgentSegments, its merges get all that they can.
+	calmSegments, urgentSegments = 14, 22
+)
+
+// keepMerging has each replica that may have something to merge look for it, until ctx ends.
+// They share one timer, since waking a process costs more than the look.
+func (f *feed) keepMerging(ctx context.Context) {
+	for wait.Sleep(ctx, jitter(mergeEvery)) {
+		now := time.Now()
+		for _, h := range *f.hosted.Load() {
+			if r := h.open.Load(); r != nil {
+				r.offerMerge(now)
+			}
+		}
+	}
+}
+
+// offerMerge wakes one of the replica's mergers, if one is free and may find work.
+func (r *replica) offerMerge(now time.Time) {
+	if !r.engine.Stats().Merging && now.Before(r.nextIdleLook) {
+		return
+	}
+	r.nextIdleLook = now.Add(jitter(min(idleMergeEvery, r.feed.CheckpointEvery)))
+	select {
+	case r.mergeOffers <- struct{}{}:
+	default:
+	}
+}
+
+// mergeUrgency rises with the segments, each of which every search must look in.
+func (r *replica) mergeUrgency() float64 {
+	return float64(r.engine.Stats().Segments-calmSegments) / (urgentSegments - calmSegments)
+}
+
+// merge is one of a replica's mergers.
+func (r *replica) merge() {
+	ctx := sched.WithUrgency(r.ctx, r.mergeUrgency)
+	for {
+		select {
+		case <-r.mergeOffers:
+		case <-r.ctx.Done():
+			return
+		}
+		for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
+			r.attempt("merge", func() (err error) {
+				worked, err = r.engine.Maintain(ctx)
+				worked = worked && err == nil
+				return err
+			})
+		}
+	}
+}
