@@ -56,6 +56,9 @@ func shardCommand() *cobra.Command {
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)
 			n.Register(p.Server)
+			if math.Round(config.Cores) <= 1 {
+				p.Server.AnswerInTurn()
+			}
 			go disk.KeepCacheFitted(ctx)
 			return p.serve(ctx, n.Run)
 		},

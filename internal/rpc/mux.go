@@ -42,6 +42,9 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.mux.RegisterService(desc, service)
 }
 
+// AnswerInTurn is as in package mux.
+func (s *Server) AnswerInTurn() { s.mux.AnswerInTurn() }
+
 // Stop closes every connection.
 func (s *Server) Stop() {
 	s.cancel()

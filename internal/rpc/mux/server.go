@@ -33,6 +33,7 @@ var errBusy = status.Error(codes.ResourceExhausted, "too many calls are running"
 type Server struct {
 	intercept grpc.UnaryServerInterceptor
 	methods   map[string]method
+	inTurn    bool
 }
 
 type method struct {
@@ -52,10 +53,15 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	}
 }
 
+// AnswerInTurn has the calls that come in one packet run one after another, as long as that is quick.
+// It is for a process with one core or less, whose calls seldom wait for anything. It must come before Serve.
+func (s *Server) AnswerInTurn() { s.inTurn = true }
+
 // Serve answers the calls on a connection until it fails or ctx ends. It then closes it, and cancels them.
 func (s *Server) Serve(ctx context.Context, conn io.ReadWriteCloser) {
 	c := &caller{Server: s, running: map[uint32]context.CancelFunc{}}
 	c.link = newLink(conn, c.isEngaged)
+	c.line.workers = c.link.workers
 	defer context.AfterFunc(ctx, func() { c.link.close(ctx.Err()) })()
 	_ = c.link.run(c.receive) // The client reports it.
 	c.mu.Lock()
@@ -69,6 +75,7 @@ func (s *Server) Serve(ctx context.Context, conn io.ReadWriteCloser) {
 type caller struct {
 	*Server
 	link *link
+	line line
 
 	// mu comes before the link's lock.
 	mu      sync.Mutex
@@ -108,11 +115,16 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
 		together := c.join(k)
-		c.link.workers.spawn(func() {
+		job := func() {
 			defer cancel()
 			answer := c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:])
 			c.finish(ctx, answer, together)
-		})
+		}
+		if k == kindHeldRequest && c.inTurn {
+			c.line.add(job)
+		} else {
+			c.link.workers.spawn(job)
+		}
 	}
 }
 
