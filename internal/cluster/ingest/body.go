@@ -29,9 +29,9 @@ const (
 
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
-	// A small push's chunk must take no more memory than its place covers, or its own lines need.
+	// A small push's chunk must take no more memory than its place covers, until it has been charged for a large one.
 	smallChunks = sync.Pool{New: func() any { return new(chunk) }}
-	largeChunks = sync.Pool{New: func() any { return new(chunk) }}
+	largeChunks = sync.Pool{New: func() any { return &chunk{text: *bytes.NewBuffer(make([]byte, 0, chunkBytes+2*freeChunk))} }}
 )
 
 var (
@@ -74,6 +74,8 @@ type chunk struct {
 	lines []span
 	// long, if set, is a further line, which is the last.
 	long *spooledLine
+	// charged, if set, has been charged for the text's buffer, and gets that back with it.
+	charged *claim
 }
 
 // span is where a line lies in its chunk.
@@ -164,6 +166,7 @@ func (r *lineReader) next() (*chunk, error) {
 	}
 	if r.charged {
 		r.memory.give(int64(max(0, chunkMemory-c.text.Cap()-c.text.Len())))
+		c.charged = r.memory
 	}
 	if r.done {
 		r.close() // A decompressor holds megabytes, and the push has yet to wait for the store and the log.
@@ -214,6 +217,7 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 			return err
 		}
 		r.charged = true
+		c.enlarge()
 	}
 	c.text.Write(part)
 	if !r.large && c.text.Len() > chunkBytes {
@@ -231,15 +235,26 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 	return err
 }
 
+// enlarge swaps the buffer of a small push's chunk for a large one's. Growing it step by step made a third of a gateway's garbage in an import.
+func (c *chunk) enlarge() {
+	other := largeChunks.Get().(*chunk)
+	other.text.Write(c.text.Bytes())
+	c.text, other.text = other.text, c.text
+	other.release()
+}
+
 func (c *chunk) release() {
+	if c.charged != nil {
+		c.charged.give(int64(min(chunkMemory, c.text.Cap())))
+	}
 	if c.long != nil {
 		c.long.close()
 	}
 	c.text.Reset()
-	c.lines, c.long = c.lines[:0], nil
+	c.lines, c.long, c.charged = c.lines[:0], nil, nil
 	if c.text.Cap() <= freeChunk {
 		smallChunks.Put(c)
-	} else {
+	} else if c.text.Cap() >= chunkBytes {
 		largeChunks.Put(c)
 	}
 }
