@@ -6,6 +6,8 @@
 
 **Fix.** A lone member whose last start never finished, and whose log is readable and has no entry, sets its folder aside and starts afresh. It deletes nothing, in case the log was emptied by damage. The catalog then finds an empty etcd, as after any loss of that disk.
 
-**Test.** `TestALoneMemberStartsAfterAKillBeforeItsFirstEntry`. The same kill of one member in three hasn't been tried.
+**With three members.** The first fix was for a lone member only. A test then killed a founder, the joiner or all three after each change of one member's folder, about 13 kills for each, and all passed. With every `fsync`, `mkdir` and `rename` delayed by 15 ms under `strace` it met about 20 steps, and one hung: both founders had such a log. One alone is no harm, since it still votes for the other. Now any member that starts with such a log sets it aside. One that rejoins is wiped anyway.
+
+**Tests.** `TestALoneMemberStartsAfterAKillBeforeItsFirstEntry`, `TestFoundersThatWereKilledBeforeTheirFirstEntriesStart` and `TestAKillAtAnyStepOfTheFirstStartIsSurvived`.
 
 **Cost.** None.

@@ -75,9 +75,6 @@ func judge(self state, others []state) (verdict, error) {
 // join waits until it is safe to start etcd, and starts it.
 func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 	if len(m.Members) == 1 {
-		if err := m.disk.setAsideIfUnbegun(); err != nil {
-			return nil, err
-		}
 		return m.start(true)
 	}
 	unchecked, err := m.disk.spendOverride(m.Unchecked)

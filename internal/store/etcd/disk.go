@@ -162,7 +162,7 @@ func (d disk) markStarted() error {
 		durable.Sync(datadir.ToMemberDir(d.dir)), durable.Sync(d.dir))
 }
 
-// setAsideIfUnbegun lets a lone member start afresh. etcd would take its log for that of a cluster with no members, and never elect a leader.
+// setAsideIfUnbegun lets a member start afresh. etcd would take its log for that of a cluster with no members, and never stand for election.
 func (d disk) setAsideIfUnbegun() error {
 	if !d.unbegun {
 		return nil

@@ -63,6 +63,9 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	if config.PeerTLSInfo, err = writeTLS(m.Trust, filepath.Join(m.Dir, "tls")); err != nil {
 		return nil, err
 	}
+	if err := m.disk.setAsideIfUnbegun(); err != nil {
+		return nil, err
+	}
 	if err := m.disk.markStarting(); err != nil {
 		return nil, err
 	}
