@@ -95,6 +95,8 @@ type Status struct {
 	// Catalogs are the addresses of those that are up, and have caught up with the log.
 	Catalogs []string     `json:"catalogs"`
 	Etcd     []EtcdMember `json:"etcd"`
+	// NextEtcd is the one that some catalog was given to move the log to, until it has moved.
+	NextEtcd []EtcdMember `json:"next_etcd,omitempty"`
 	// NeededHosts must not be stopped now. Any one other host may be.
 	NeededHosts []NeededHost `json:"needed_hosts"`
 }
@@ -226,4 +228,10 @@ type Mismatch struct {
 // ErrorResponse is the body of every answer whose status isn't 200.
 type ErrorResponse struct {
 	Error *Error `json:"error"`
+}
+
+// MovedEtcd is the answer to POST /api/v1/etcd/move.
+type MovedEtcd struct {
+	// Etcd has the addresses of the members that now hold the log.
+	Etcd []string `json:"etcd"`
 }

@@ -538,6 +538,17 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/FinishedUpgrade"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/etcd/move:
+    post:
+      operationId: moveEtcd
+      summary: Move the log to the etcd that the catalogs were given as the next
+      security: [{admin: []}]
+      responses:
+        "200":
+          description: The log is there. The answer is 400 unless every running catalog reaches all members of one next etcd, which is empty.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovedEtcd"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/verify:
     post:
       operationId: verify
@@ -1194,6 +1205,7 @@ components:
         log: {$ref: "#/components/schemas/LogStatus"}
         catalogs: {type: array, items: {type: string}, description: The addresses of those that are up and have caught up with the log.}
         etcd: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
+        next_etcd: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}, description: "The etcd that some catalog was given to move the log to, until it has moved."}
         needed_hosts:
           type: array
           description: The hosts that must not be stopped now. Any one other may be.
@@ -1215,6 +1227,10 @@ components:
       properties:
         format: {type: integer}
         raised: {type: boolean, description: False if there was nothing to finish.}
+    MovedEtcd:
+      type: object
+      properties:
+        etcd: {type: array, items: {type: string}, description: The addresses of the members that now hold the log.}
     EtcdMember:
       type: object
       properties:

@@ -127,6 +127,11 @@ func (c *Client) FinishUpgrade(ctx context.Context) (*api.FinishedUpgrade, error
 	return call[api.FinishedUpgrade](ctx, c, request{method: http.MethodPost, path: "upgrade/finish"}, nil)
 }
 
+// MoveEtcd moves the log to the etcd that the catalogs were given as the next, and returns once it is there.
+func (c *Client) MoveEtcd(ctx context.Context) (*api.MovedEtcd, error) {
+	return call[api.MovedEtcd](ctx, c, request{method: http.MethodPost, path: "etcd/move"}, nil)
+}
+
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
 	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)

@@ -58,6 +58,9 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 		for _, cmd := range group.commands {
 			cmd.GroupID = group.title
 			root.AddCommand(cmd)
+			if cmd.Name() == "etcd" {
+				cmd.AddCommand(etcdMoveCommand())
+			}
 		}
 	}
 	return root

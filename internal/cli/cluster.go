@@ -94,6 +94,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("backup", "from "+humanize.Time(s.LastBackup))
 	}
 	table.row("etcd", api.DescribeEtcd(s.Etcd))
+	if len(s.NextEtcd) > 0 {
+		table.row("next etcd", api.DescribeEtcd(s.NextEtcd)+"; `spur etcd move` moves the log there")
+	}
 	table.row("catalogs", strings.Join(s.Catalogs, ", "))
 	if len(s.NeededHosts) == 0 {
 		table.row("restart", "any one host may be stopped")

@@ -68,7 +68,7 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := b.createTarget(); err != nil {
+	if err := b.to.createBeside(b.store); err != nil {
 		return err
 	}
 	config.StoppedLog, err = b.readStoppedLog()
@@ -101,7 +101,7 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 }
 
 // readStoppedLog returns nothing unless --data is that of a `spur up` which isn't running. Only that has every member of its etcd.
-func (b *backingUp) readStoppedLog() (proposed []log.Entry, _ error) {
+func (b *backingUp) readStoppedLog() ([]log.Entry, error) {
 	if b.settings == nil || b.ofMachine {
 		return nil, nil
 	}
@@ -117,8 +117,13 @@ func (b *backingUp) readStoppedLog() (proposed []log.Entry, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, member := range numbered("etcd", b.settings.EtcdMembers) {
-		entries, err := etcd.LastProposals(filepath.Join(b.data, member))
+	return lastProposals(b.data, b.settings)
+}
+
+// lastProposals reads every member of etcd in the folder of a `spur up`, which the caller has locked.
+func lastProposals(dir string, s *settings) (proposed []log.Entry, _ error) {
+	for _, member := range numbered("etcd", s.EtcdMembers) {
+		entries, err := etcd.LastProposals(filepath.Join(dir, member))
 		if err != nil {
 			return nil, err
 		}
@@ -143,18 +148,18 @@ func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Sto
 	}
 }
 
-// createTarget makes the backup's own folder but not its parent, which may be a disk that isn't mounted.
-func (b *backingUp) createTarget() error {
-	if !b.to.isFolder() {
+// createBeside makes the folder of --to but not its parent, which may be a disk that isn't mounted.
+func (f *storeFlags) createBeside(source storeFlags) error {
+	if !f.isFolder() {
 		return nil
 	}
-	if err := b.store.checkMounted(); err != nil {
+	if err := source.checkMounted(); err != nil {
 		return err
 	}
-	if _, err := os.Stat(filepath.Dir(filepath.Clean(b.to.location))); err != nil {
+	if _, err := os.Stat(filepath.Dir(filepath.Clean(f.location))); err != nil {
 		return fmt.Errorf("--to must be in a folder that exists: %w", err)
 	}
-	return b.to.createAlone()
+	return f.createAlone()
 }
 
 // createAlone is create, for a folder that must hold nothing but a store.

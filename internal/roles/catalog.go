@@ -12,7 +12,7 @@ import (
 )
 
 func catalogCommand() *cobra.Command {
-	var etcd etcdFlags
+	var etcd logPlaces
 	var timing timingFlags
 	var s shape
 	var existing bool

@@ -21,7 +21,8 @@ var (
 	passedToAll      = []string{"log-level", "log-json"}
 	passedToEtcd     = []string{"election-timeout", "etcd-quota-mib"}
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
-		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
+		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file",
+		"next-etcd-plain", "next-etcd-ca-file", "next-etcd-cert-file", "next-etcd-key-file"}
 	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib"}
 	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "jwt-user-claim", "stop-notice", "trusted-proxies", "public-url",
 		"sign-in", "sign-in-url", "client-id", "client-secret-file", "require-sign-in", "audit-log", "oauth-redirect", "oauth-client"}
@@ -60,7 +61,7 @@ type family struct {
 	flags *pflag.FlagSet
 	store storeFlags
 	// The addresses of the whole cluster's etcd members and catalogs.
-	etcd, catalogs addresses
+	etcd, nextEtcd, catalogs addresses
 
 	// zones are dealt to each role's children in turn. There may be none.
 	zones []string
@@ -81,6 +82,9 @@ func (f *family) addEtcd(name string, at endpoint, peerListen string, members []
 func (f *family) addCatalog(name string, at endpoint, s shape) {
 	args := []string{"--etcd", f.etcd.String(), "--shards", strconv.Itoa(s.Shards),
 		"--replicas", strconv.Itoa(s.Replicas), "--min-nodes", strconv.Itoa(s.Nodes)}
+	if len(f.nextEtcd) > 0 {
+		args = append(args, "--next-etcd", f.nextEtcd.String())
+	}
 	if wasRecovered(f.dir) {
 		args = append(args, "--existing-cluster")
 	}

@@ -40,8 +40,21 @@ func (c *clusterStore) addDisks(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&c.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
 }
 
-// settle takes from the settings in --data whatever no flag set.
-func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
+// settle is readFolder, for a cluster that is still there. The etcd that a move has left behind proves nothing any more.
+func (c *clusterStore) settle(flags *pflag.FlagSet) error {
+	if err := c.readFolder(flags); err != nil {
+		return err
+	}
+	moved := checkNotMoved(c.data)
+	if moved != nil && flags.Changed("store") && !flags.Changed("data") {
+		c.settings = nil
+		return nil
+	}
+	return moved
+}
+
+// readFolder takes from the settings in --data whatever no flag set.
+func (c *clusterStore) readFolder(flags *pflag.FlagSet) (err error) {
 	c.data, err = filepath.Abs(c.data)
 	if err != nil {
 		return err

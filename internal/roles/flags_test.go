@@ -68,7 +68,7 @@ func TestAnExistingEtcdHoldsTheLog(t *testing.T) {
 		t.Cleanup(stock.Close)
 		<-stock.Server.ReadyNotify()
 
-		var f etcdFlags
+		var f logPlaces
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 		f.add(flags)
 		require.NoError(t, flags.Parse(append(args, "--etcd", stock.Clients[0].Addr().String())))

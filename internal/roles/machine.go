@@ -23,8 +23,9 @@ type machine struct {
 	superviseFlags
 	shape
 	host, bind, secretFile, tokenFile, http string
-	etcdHosts, catalogHosts                 []string
-	ownEtcd                                 etcdFlags
+	etcdHosts, nextEtcdHosts                etcdHosts
+	catalogHosts                            []string
+	ownEtcd                                 logPlaces
 	gateway                                 bool
 	shardProcesses                          int
 	place                                   placeFlags
@@ -41,7 +42,8 @@ func machineCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&m.host, "host", "", "the `name` or IP address by which the others reach this machine")
 	flags.StringVar(&m.bind, "bind", "", "the IP `address` to listen on, if not --host's")
-	flags.StringSliceVar(&m.etcdHosts, "etcd-hosts", nil, "the 1 or 3 `hosts` that run etcd, unless --etcd names an existing one")
+	flags.Var(&m.etcdHosts, "etcd-hosts", "the 1 or 3 hosts that run etcd, each as HOST or HOST:PORT, unless --etcd names an existing one")
+	flags.Var(&m.nextEtcdHosts, "next-etcd-hosts", "the same for an empty etcd, to which spur etcd move may move the log")
 	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
 	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")
 	// It makes this machine serve users. It is off because a cluster needs far fewer gateways than shard processes. Turn it on for the machines
@@ -96,12 +98,15 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 var hostPattern = regexp.MustCompile(`^(\w[\w.-]*|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*)$`)
 
 func (m *machine) validate() error {
-	for _, hosts := range [][]string{{m.host}, m.etcdHosts, m.catalogHosts} {
+	for _, hosts := range [][]string{{m.host}, m.catalogHosts} {
 		for i, host := range hosts {
 			if !hostPattern.MatchString(host) || slices.Contains(hosts[:i], host) {
 				return fmt.Errorf("%q is listed twice, or isn't a host's name or IP address (with no port)", host)
 			}
 		}
+	}
+	if err := checkEtcdHosts(m.etcdHosts, m.nextEtcdHosts); err != nil {
+		return err
 	}
 	runsCatalog := slices.Contains(m.catalogHosts, m.host)
 	switch {
@@ -109,9 +114,9 @@ func (m *machine) validate() error {
 		return fmt.Errorf("--shard-processes must be from 0 to %d", maxProcesses)
 	case m.shardProcesses == 0 && m.place.weight != 0:
 		return errors.New("--weight has no effect with --shard-processes 0")
-	case !slices.Contains([]int{0, 1, 3}, len(m.etcdHosts)):
-		return errors.New("--etcd-hosts must list 1 or 3 hosts")
-	case runsCatalog && (len(m.etcdHosts) == 0) == (len(m.ownEtcd.addrs) == 0):
+	case len(m.nextEtcdHosts) > 0 && len(m.ownEtcd.next.addrs) > 0:
+		return errors.New("give either --next-etcd-hosts, or --next-etcd for an existing etcd")
+	case runsCatalog && (len(m.etcdHosts) == 0) == (len(m.ownEtcd.present.addrs) == 0):
 		return errors.New("give either --etcd-hosts, or --etcd for an existing etcd")
 	case m.gateway && m.tokenFile == "":
 		return errors.New("--gateway needs --admin-token-file")
@@ -132,14 +137,15 @@ func (m *machine) validate() error {
 
 func (m *machine) plan(f *family) {
 	f.zones, f.weight = []string{m.place.zone}, m.place.weight
-	f.etcd = slices.Concat(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort))
+	f.etcd = slices.Concat(m.ownEtcd.present.addrs, m.etcdHosts.addresses())
+	f.nextEtcd = slices.Concat(m.ownEtcd.next.addrs, m.nextEtcdHosts.addresses())
 	f.catalogs = withPort(m.catalogHosts, catalogPort)
-	if slices.Contains(m.etcdHosts, m.host) {
-		var members []string
-		for _, host := range m.etcdHosts {
-			members = append(members, "etcd-"+host+"="+hostPort(host, etcdPeerPort))
+	for _, hosts := range []etcdHosts{m.etcdHosts, m.nextEtcdHosts} {
+		for _, h := range hosts {
+			if h.host == m.host {
+				f.addEtcd(h.name(), m.endpoint(h.port), m.endpoint(h.peerPort()).listen, hosts.members())
+			}
 		}
-		f.addEtcd("etcd-"+m.host, m.endpoint(etcdPort), m.endpoint(etcdPeerPort).listen, members)
 	}
 	if slices.Contains(m.catalogHosts, m.host) {
 		f.addCatalog("catalog", m.endpoint(catalogPort), m.shape)

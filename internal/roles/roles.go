@@ -13,6 +13,7 @@ func Commands() []*cobra.Command {
 		backupCommand(),
 		recoverCommand(),
 		adoptStoreCommand(),
+		moveCommand(),
 		etcdCommand(),
 		catalogCommand(),
 		shardCommand(),

@@ -2,8 +2,6 @@ package roles
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -12,9 +10,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/spur-search/spur/internal/base/secret"
-	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -116,67 +111,4 @@ func (f *storeFlags) open() (objstore.Store, error) {
 		Endpoints: f.endpoints, Bucket: bucket, Prefix: prefix, Region: f.region, Role: f.role,
 		AccessKey: f.key("ACCESS_KEY_ID"), SecretKey: f.key("SECRET_ACCESS_KEY"), SessionToken: f.key("SESSION_TOKEN"),
 	})
-}
-
-// etcdFlags say where etcd is. By default it is `spur etcd`, which shares the cluster secret.
-type etcdFlags struct {
-	addrs                     addresses
-	plain                     bool
-	caFile, certFile, keyFile string
-}
-
-func (f *etcdFlags) add(flags *pflag.FlagSet) {
-	flags.Var(&f.addrs, "etcd", "client addresses of all etcd members")
-	// It reaches an existing etcd that has no TLS. It is off because the log, with its readers and tokens' hashes, then travels in the clear. Turn
-	// it on only for such an etcd, on a network that you trust. No gain in speed was measured. journal/processes.md has the reasons for TLS.
-	flags.BoolVar(&f.plain, "etcd-plain", false, "for an existing etcd that has no TLS")
-	flags.StringVar(&f.caFile, "etcd-ca-file", "", "for an existing etcd: the PEM `file` of its authority")
-	flags.StringVar(&f.certFile, "etcd-cert-file", "", "for an existing etcd: the PEM `file` of a client certificate")
-	flags.StringVar(&f.keyFile, "etcd-key-file", "", "for an existing etcd: the PEM `file` of that certificate's key")
-}
-
-// open returns the log. Its connections last as long as the process.
-func (f *etcdFlags) open(p *process) (log.Log, error) {
-	ownTLS := f.caFile != "" || f.certFile != "" || f.keyFile != ""
-	switch {
-	case len(f.addrs) == 0:
-		return nil, errors.New("--etcd is required")
-	case f.plain && ownTLS:
-		return nil, errors.New("--etcd-plain can't go with etcd's TLS files")
-	case f.plain:
-		return log.NewEtcd(rpc.NewPool(nil), f.addrs), nil
-	case !ownTLS:
-		return log.NewWitnessedEtcd(p.Pool, f.addrs), nil
-	}
-	config, err := f.tlsConfig()
-	if err != nil {
-		return nil, fmt.Errorf("read etcd's TLS files: %w", err)
-	}
-	return log.NewEtcd(rpc.NewPool(config), f.addrs), nil
-}
-
-func (f *etcdFlags) tlsConfig() (*tls.Config, error) {
-	config := &tls.Config{}
-	if f.caFile != "" {
-		authorities, err := secret.Read(f.caFile)
-		if err != nil {
-			return nil, err
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM([]byte(authorities)) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
-		}
-	}
-	if f.certFile == "" && f.keyFile == "" {
-		return config, nil
-	}
-	if f.certFile == "" || f.keyFile == "" {
-		return nil, errors.New("--etcd-cert-file and --etcd-key-file go together")
-	}
-	// The files are read for each connection, so a renewed certificate needs no restart.
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return secret.KeyPair(f.certFile, f.keyFile)
-	}
-	_, err := config.GetClientCertificate(nil)
-	return config, err
 }

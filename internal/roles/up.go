@@ -68,6 +68,9 @@ func (u *up) run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	if err := checkNotMoved(u.data); err != nil {
+		return err
+	}
 	if err := u.settleFlags(); err != nil {
 		return err
 	}

@@ -4454,11 +4454,13 @@ func (x *PaceResponse) GetWaitMs() uint64 {
 }
 
 type CatalogHealth struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	CaughtUp      bool                   `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	Etcd          []*EtcdMember          `protobuf:"bytes,3,rep,name=etcd,proto3" json:"etcd,omitempty"`
-	Release       *Release               `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Address  string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	CaughtUp bool                   `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Etcd     []*EtcdMember          `protobuf:"bytes,3,rep,name=etcd,proto3" json:"etcd,omitempty"`
+	Release  *Release               `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
+	// The members of the etcd that the log is to move to, or has moved to, if the catalog was given one.
+	NextEtcd      []*EtcdMember `protobuf:"bytes,201,rep,name=next_etcd,json=nextEtcd,proto3" json:"next_etcd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4521,6 +4523,58 @@ func (x *CatalogHealth) GetRelease() *Release {
 	return nil
 }
 
+func (x *CatalogHealth) GetNextEtcd() []*EtcdMember {
+	if x != nil {
+		return x.NextEtcd
+	}
+	return nil
+}
+
+type MoveLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the move didn't finish, or empty if it did.
+	Failure       string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveLogResponse) Reset() {
+	*x = MoveLogResponse{}
+	mi := &file_cluster_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveLogResponse) ProtoMessage() {}
+
+func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
+func (*MoveLogResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *MoveLogResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // See log.Member.
 type EtcdMember struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4536,7 +4590,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4602,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4615,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -4619,7 +4673,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4685,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4698,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -5099,12 +5153,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"A\n" +
 	"\fPaceResponse\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\x96\x01\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xc6\x01\n" +
 	"\rCatalogHealth\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12$\n" +
 	"\x04etcd\x18\x03 \x03(\v2\x10.spur.EtcdMemberR\x04etcd\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x9f\x01\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\x12.\n" +
+	"\tnext_etcd\x18\xc9\x01 \x03(\v2\x10.spur.EtcdMemberR\bnextEtcd\"+\n" +
+	"\x0fMoveLogResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\x9f\x01\n" +
 	"\n" +
 	"EtcdMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5136,7 +5193,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rAWAITS_REPAIR\x10\x01\x12\x13\n" +
 	"\x0fAWAITS_REPLICAS\x10\x02\x12\x0f\n" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
-	"\x0fAWAITS_REQUESTS\x10\x042\xad\f\n" +
+	"\x0fAWAITS_REQUESTS\x10\x042\xdc\f\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -5168,7 +5225,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber\x12+\n" +
 	"\n" +
-	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x12*\n" +
+	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x12-\n" +
+	"\aMoveLog\x12\v.spur.Empty\x1a\x15.spur.MoveLogResponse\x12*\n" +
 	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12)\n" +
 	"\bRelayPin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12C\n" +
 	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse2B\n" +
@@ -5191,7 +5249,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5255,175 +5313,179 @@ var file_cluster_proto_goTypes = []any{
 	(*PaceRequest)(nil),             // 59: spur.PaceRequest
 	(*PaceResponse)(nil),            // 60: spur.PaceResponse
 	(*CatalogHealth)(nil),           // 61: spur.CatalogHealth
-	(*EtcdMember)(nil),              // 62: spur.EtcdMember
-	(*NodeStatus)(nil),              // 63: spur.NodeStatus
-	nil,                             // 64: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 65: spur.ListReposResponse.MirroredEntry
-	nil,                             // 66: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 67: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 68: spur.ReplicaReport.PushesEntry
-	nil,                             // 69: spur.SlicesResponse.SlicesEntry
-	nil,                             // 70: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 71: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 72: spur.Cluster
-	(*View)(nil),                    // 73: spur.View
-	(*Repo)(nil),                    // 74: spur.Repo
-	(*BundleRef)(nil),               // 75: spur.BundleRef
-	(*StoreMarker)(nil),             // 76: spur.StoreMarker
-	(*Sync)(nil),                    // 77: spur.Sync
-	(*Permissions)(nil),             // 78: spur.Permissions
-	(*SetTeam)(nil),                 // 79: spur.SetTeam
-	(*FormerName)(nil),              // 80: spur.FormerName
-	(*AddToken)(nil),                // 81: spur.AddToken
-	(*Node)(nil),                    // 82: spur.Node
-	(*Placement)(nil),               // 83: spur.Placement
-	(*LostPush)(nil),                // 84: spur.LostPush
-	(*Checkpoint)(nil),              // 85: spur.Checkpoint
-	(*Renewal)(nil),                 // 86: spur.Renewal
-	(*CheckpointFile)(nil),          // 87: spur.CheckpointFile
-	(*Update)(nil),                  // 88: spur.Update
-	(*Release)(nil),                 // 89: spur.Release
-	(*Command)(nil),                 // 90: spur.Command
-	(*Run)(nil),                     // 91: spur.Run
-	(*Result)(nil),                  // 92: spur.Result
-	(*Commit)(nil),                  // 93: spur.Commit
+	(*MoveLogResponse)(nil),         // 62: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 63: spur.EtcdMember
+	(*NodeStatus)(nil),              // 64: spur.NodeStatus
+	nil,                             // 65: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 66: spur.ListReposResponse.MirroredEntry
+	nil,                             // 67: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 68: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 69: spur.ReplicaReport.PushesEntry
+	nil,                             // 70: spur.SlicesResponse.SlicesEntry
+	nil,                             // 71: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 72: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 73: spur.Cluster
+	(*View)(nil),                    // 74: spur.View
+	(*Repo)(nil),                    // 75: spur.Repo
+	(*BundleRef)(nil),               // 76: spur.BundleRef
+	(*StoreMarker)(nil),             // 77: spur.StoreMarker
+	(*Sync)(nil),                    // 78: spur.Sync
+	(*Permissions)(nil),             // 79: spur.Permissions
+	(*SetTeam)(nil),                 // 80: spur.SetTeam
+	(*FormerName)(nil),              // 81: spur.FormerName
+	(*AddToken)(nil),                // 82: spur.AddToken
+	(*Node)(nil),                    // 83: spur.Node
+	(*Placement)(nil),               // 84: spur.Placement
+	(*LostPush)(nil),                // 85: spur.LostPush
+	(*Checkpoint)(nil),              // 86: spur.Checkpoint
+	(*Renewal)(nil),                 // 87: spur.Renewal
+	(*CheckpointFile)(nil),          // 88: spur.CheckpointFile
+	(*Update)(nil),                  // 89: spur.Update
+	(*Release)(nil),                 // 90: spur.Release
+	(*Command)(nil),                 // 91: spur.Command
+	(*Run)(nil),                     // 92: spur.Run
+	(*Result)(nil),                  // 93: spur.Result
+	(*Commit)(nil),                  // 94: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
-	7,  // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
-	4,  // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	72, // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	73, // 3: spur.BeginResponse.view:type_name -> spur.View
-	10, // 4: spur.BeginResponse.lag:type_name -> spur.Lag
-	10, // 5: spur.BeginResponse.stale:type_name -> spur.Lag
-	12, // 6: spur.BeginResponse.named:type_name -> spur.RepoName
-	11, // 7: spur.Lag.behind:type_name -> spur.Behind
-	12, // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	4,  // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	72, // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	74, // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	21, // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	75, // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	76, // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	74, // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
-	64, // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	65, // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	4,  // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	74, // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	66, // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	67, // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	77, // 22: spur.SyncStatus.sync:type_name -> spur.Sync
-	10, // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
-	22, // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	24, // 25: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	78, // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	22, // 27: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	79, // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	80, // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	81, // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	36, // 31: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	72, // 32: spur.Map.cluster:type_name -> spur.Cluster
-	82, // 33: spur.Map.nodes:type_name -> spur.Node
-	83, // 34: spur.Map.placements:type_name -> spur.Placement
-	84, // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	85, // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	86, // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	76, // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	87, // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	85, // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	86, // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	48, // 42: spur.AccessPage.history:type_name -> spur.PastWord
-	88, // 43: spur.Updates.list:type_name -> spur.Update
-	53, // 44: spur.Reports.list:type_name -> spur.NodeReport
-	89, // 45: spur.Reports.release:type_name -> spur.Release
-	82, // 46: spur.NodeReport.node:type_name -> spur.Node
-	54, // 47: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	68, // 48: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	84, // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	72, // 50: spur.Assignment.cluster:type_name -> spur.Cluster
-	75, // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	69, // 52: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	72, // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	10, // 54: spur.ClusterStatus.lag:type_name -> spur.Lag
-	23, // 55: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	63, // 56: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,  // 57: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	70, // 58: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	71, // 59: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	62, // 60: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	89, // 61: spur.CatalogHealth.release:type_name -> spur.Release
-	89, // 62: spur.EtcdMember.release:type_name -> spur.Release
-	82, // 63: spur.NodeStatus.node:type_name -> spur.Node
-	21, // 64: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	21, // 65: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,  // 66: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	89, // 67: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,  // 68: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	13, // 69: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	15, // 70: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	17, // 71: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	19, // 72: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	27, // 73: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	31, // 74: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	29, // 75: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	25, // 76: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	33, // 77: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,  // 78: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	35, // 79: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	39, // 80: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	43, // 81: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	46, // 82: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	49, // 83: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,  // 84: spur.Catalog.Health:input_type -> spur.Empty
-	90, // 85: spur.Catalog.Submit:input_type -> spur.Command
-	35, // 86: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	38, // 87: spur.Catalog.Pin:input_type -> spur.PinRequest
-	51, // 88: spur.Catalog.Report:input_type -> spur.Reports
-	3,  // 89: spur.Catalog.Status:input_type -> spur.Empty
-	59, // 90: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	41, // 91: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	42, // 92: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	45, // 93: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	90, // 94: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	38, // 95: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	35, // 96: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	56, // 97: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	91, // 98: spur.Trees.ReadRun:input_type -> spur.Run
-	9,  // 99: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	14, // 100: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	16, // 101: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	18, // 102: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	20, // 103: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	28, // 104: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	32, // 105: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	30, // 106: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	26, // 107: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	34, // 108: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,  // 109: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,  // 110: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	40, // 111: spur.Catalog.GetMap:output_type -> spur.Map
-	44, // 112: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	47, // 113: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	50, // 114: spur.Catalog.Follow:output_type -> spur.Updates
-	61, // 115: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	92, // 116: spur.Catalog.Submit:output_type -> spur.Result
-	37, // 117: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,  // 118: spur.Catalog.Pin:output_type -> spur.Empty
-	52, // 119: spur.Catalog.Report:output_type -> spur.Feeders
-	58, // 120: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	60, // 121: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	93, // 122: spur.Catalog.RepairTree:output_type -> spur.Commit
-	42, // 123: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,  // 124: spur.Catalog.FindObject:output_type -> spur.Empty
-	92, // 125: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,  // 126: spur.Catalog.RelayPin:output_type -> spur.Empty
-	37, // 127: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	57, // 128: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,  // 129: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	99, // [99:130] is the sub-list for method output_type
-	68, // [68:99] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
+	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	73,  // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	74,  // 3: spur.BeginResponse.view:type_name -> spur.View
+	10,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
+	10,  // 5: spur.BeginResponse.stale:type_name -> spur.Lag
+	12,  // 6: spur.BeginResponse.named:type_name -> spur.RepoName
+	11,  // 7: spur.Lag.behind:type_name -> spur.Behind
+	12,  // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	4,   // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	73,  // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	75,  // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	21,  // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	76,  // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	77,  // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	75,  // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
+	65,  // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	66,  // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	4,   // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	75,  // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	67,  // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	68,  // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	78,  // 22: spur.SyncStatus.sync:type_name -> spur.Sync
+	10,  // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
+	22,  // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	24,  // 25: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	79,  // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	22,  // 27: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	80,  // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	81,  // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	82,  // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	36,  // 31: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	73,  // 32: spur.Map.cluster:type_name -> spur.Cluster
+	83,  // 33: spur.Map.nodes:type_name -> spur.Node
+	84,  // 34: spur.Map.placements:type_name -> spur.Placement
+	85,  // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	86,  // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	87,  // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	77,  // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	88,  // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	86,  // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	87,  // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	48,  // 42: spur.AccessPage.history:type_name -> spur.PastWord
+	89,  // 43: spur.Updates.list:type_name -> spur.Update
+	53,  // 44: spur.Reports.list:type_name -> spur.NodeReport
+	90,  // 45: spur.Reports.release:type_name -> spur.Release
+	83,  // 46: spur.NodeReport.node:type_name -> spur.Node
+	54,  // 47: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	69,  // 48: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	85,  // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	73,  // 50: spur.Assignment.cluster:type_name -> spur.Cluster
+	76,  // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	70,  // 52: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	73,  // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	10,  // 54: spur.ClusterStatus.lag:type_name -> spur.Lag
+	23,  // 55: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	64,  // 56: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 57: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	71,  // 58: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	72,  // 59: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	63,  // 60: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	90,  // 61: spur.CatalogHealth.release:type_name -> spur.Release
+	63,  // 62: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	90,  // 63: spur.EtcdMember.release:type_name -> spur.Release
+	83,  // 64: spur.NodeStatus.node:type_name -> spur.Node
+	21,  // 65: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	21,  // 66: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 67: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	90,  // 68: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 69: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	13,  // 70: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	15,  // 71: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	17,  // 72: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	19,  // 73: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	27,  // 74: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	31,  // 75: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	29,  // 76: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	25,  // 77: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	33,  // 78: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 79: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	35,  // 80: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	39,  // 81: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	43,  // 82: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	46,  // 83: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	49,  // 84: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 85: spur.Catalog.Health:input_type -> spur.Empty
+	91,  // 86: spur.Catalog.Submit:input_type -> spur.Command
+	35,  // 87: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	38,  // 88: spur.Catalog.Pin:input_type -> spur.PinRequest
+	51,  // 89: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 90: spur.Catalog.Status:input_type -> spur.Empty
+	59,  // 91: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	41,  // 92: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	42,  // 93: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	45,  // 94: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 95: spur.Catalog.MoveLog:input_type -> spur.Empty
+	91,  // 96: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	38,  // 97: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	35,  // 98: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	56,  // 99: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	92,  // 100: spur.Trees.ReadRun:input_type -> spur.Run
+	9,   // 101: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	14,  // 102: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	16,  // 103: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	18,  // 104: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	20,  // 105: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	28,  // 106: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	32,  // 107: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	30,  // 108: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	26,  // 109: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	34,  // 110: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 111: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 112: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	40,  // 113: spur.Catalog.GetMap:output_type -> spur.Map
+	44,  // 114: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	47,  // 115: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	50,  // 116: spur.Catalog.Follow:output_type -> spur.Updates
+	61,  // 117: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	93,  // 118: spur.Catalog.Submit:output_type -> spur.Result
+	37,  // 119: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 120: spur.Catalog.Pin:output_type -> spur.Empty
+	52,  // 121: spur.Catalog.Report:output_type -> spur.Feeders
+	58,  // 122: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	60,  // 123: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	94,  // 124: spur.Catalog.RepairTree:output_type -> spur.Commit
+	42,  // 125: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 126: spur.Catalog.FindObject:output_type -> spur.Empty
+	62,  // 127: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	93,  // 128: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,   // 129: spur.Catalog.RelayPin:output_type -> spur.Empty
+	37,  // 130: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	57,  // 131: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 132: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	101, // [101:133] is the sub-list for method output_type
+	69,  // [69:101] is the sub-list for method input_type
+	69,  // [69:69] is the sub-list for extension type_name
+	69,  // [69:69] is the sub-list for extension extendee
+	0,   // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5443,7 +5505,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -47,6 +47,7 @@ const (
 	Catalog_RepairTree_FullMethodName      = "/spur.Catalog/RepairTree"
 	Catalog_ClaimScrub_FullMethodName      = "/spur.Catalog/ClaimScrub"
 	Catalog_FindObject_FullMethodName      = "/spur.Catalog/FindObject"
+	Catalog_MoveLog_FullMethodName         = "/spur.Catalog/MoveLog"
 	Catalog_RelaySubmit_FullMethodName     = "/spur.Catalog/RelaySubmit"
 	Catalog_RelayPin_FullMethodName        = "/spur.Catalog/RelayPin"
 	Catalog_RelayShardsHave_FullMethodName = "/spur.Catalog/RelayShardsHave"
@@ -94,6 +95,8 @@ type CatalogClient interface {
 	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(ctx context.Context, in *ObjectName, opts ...grpc.CallOption) (*Empty, error)
+	// MoveLog moves the log to the next etcd.
+	MoveLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -386,6 +389,16 @@ func (c *catalogClient) FindObject(ctx context.Context, in *ObjectName, opts ...
 	return out, nil
 }
 
+func (c *catalogClient) MoveLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MoveLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MoveLogResponse)
+	err := c.cc.Invoke(ctx, Catalog_MoveLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Result)
@@ -458,6 +471,8 @@ type CatalogServer interface {
 	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(context.Context, *ObjectName) (*Empty, error)
+	// MoveLog moves the log to the next etcd.
+	MoveLog(context.Context, *Empty) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(context.Context, *Command) (*Result, error)
 	RelayPin(context.Context, *PinRequest) (*Empty, error)
@@ -549,6 +564,9 @@ func (UnimplementedCatalogServer) ClaimScrub(context.Context, *Scrubber) (*Scrub
 }
 func (UnimplementedCatalogServer) FindObject(context.Context, *ObjectName) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindObject not implemented")
+}
+func (UnimplementedCatalogServer) MoveLog(context.Context, *Empty) (*MoveLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveLog not implemented")
 }
 func (UnimplementedCatalogServer) RelaySubmit(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelaySubmit not implemented")
@@ -1034,6 +1052,24 @@ func _Catalog_FindObject_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_MoveLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).MoveLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_MoveLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).MoveLog(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_RelaySubmit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Command)
 	if err := dec(in); err != nil {
@@ -1190,6 +1226,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindObject",
 			Handler:    _Catalog_FindObject_Handler,
+		},
+		{
+			MethodName: "MoveLog",
+			Handler:    _Catalog_MoveLog_Handler,
 		},
 		{
 			MethodName: "RelaySubmit",

@@ -577,7 +577,7 @@ type LogTail struct {
 	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// In a seed: the last epoch that was recovered.
 	Recovered uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// In a seed: its recovery ended all tokens. Only those of earlier releases may not have.
+	// In a seed: its recovery ended all tokens. A move keeps them, as earlier releases could.
 	AcceptedLoss bool `protobuf:"varint,8,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	// In a backup's mark: who wrote the entry at after. Earlier releases left it out.
 	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`

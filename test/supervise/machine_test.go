@@ -3,6 +3,7 @@
 package supervise_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type site struct {
 	t        *testing.T
 	hosts    []string
 	machines map[string]*harness.Spawned
+	// etcdHosts is empty for all of them.
+	etcdHosts string
 }
 
 func newSite(t *testing.T) *site {
@@ -50,7 +53,7 @@ func (s *site) write(name string, lines ...string) {
 func (s *site) args(host string) []string {
 	all := strings.Join(s.hosts, ",")
 	return []string{"machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", filepath.Join(s.Dir, "objects"),
-		"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all,
+		"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", cmp.Or(s.etcdHosts, all), "--catalog-hosts", all,
 		"--shards", "6", "--shard-processes", "2", "--min-nodes", "6",
 		"--gateway", "--http", host + ":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token")}
 }
@@ -166,4 +169,44 @@ func TestStatusKnowsAtOnceThatAHostHasStopped(t *testing.T) {
 		}
 	}
 	require.Contains(t, s.awaitStatus(s.hosts[1], "restart"), "would be missing")
+}
+
+// These are the steps of docs/growing.md, with every host staying.
+func TestMachinesChangeTheirEtcd(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.write("secret", rpc.NewSecret())
+	s.etcdHosts = s.hosts[0]
+	restartAll := func() {
+		for _, host := range s.hosts {
+			if running := s.machines[host]; running != nil {
+				running.Stop()
+			}
+			s.machines[host] = s.Spawn(host, s.args(host)...)
+		}
+		harness.AwaitSettled(t, &contract.Client{URL: urlOf(s.hosts[0]), Token: adminToken})
+	}
+	next := s.hosts[0] + ":7076," + s.hosts[1] + "," + s.hosts[2]
+	clash := harness.Run(t, "", append(s.args(s.hosts[0]), "--next-etcd-hosts", strings.Join(s.hosts, ","))...)
+	require.Contains(t, clash.Stderr, "as in "+s.hosts[0]+":7076")
+	restartAll()
+	push(t, urlOf(s.hosts[0]), adminToken, "first")
+
+	s.Env = []string{"SPUR_NEXT_ETCD_HOSTS=" + next}
+	restartAll()
+	harness.Eventually(t, "the move", func(context.Context) error {
+		if move := harness.Run(t, adminToken, "etcd", "move", "--server", urlOf(s.hosts[1])); move.ExitCode != 0 {
+			return errors.New(move.Stderr)
+		}
+		return nil
+	})
+	s.Env, s.etcdHosts = nil, next
+	for _, host := range s.hosts {
+		s.machines[host].Stop()
+		require.NoError(t, os.RemoveAll(filepath.Join(s.Dir, host, "etcd-"+s.hosts[0])))
+		s.start(host)
+	}
+	s.machines[s.hosts[0]].Crash()
+	push(t, urlOf(s.hosts[1]), adminToken, "second")
+	awaitFound(t, urlOf(s.hosts[2]), adminToken, "first")
 }

@@ -99,6 +99,8 @@ func (s *Server) Run(ctx context.Context) error {
 			if err := s.discardDatabase(); err != nil {
 				return err
 			}
+		case errors.Is(err, log.ErrMoved):
+			return fmt.Errorf("refusing to answer: %w. Give the one that has it as --etcd, or as --etcd-hosts", err)
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
 		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, errRolledBack), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):

@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -15,8 +17,18 @@ func (s *Server) Health(ctx context.Context, _ *wire.Empty) (*wire.CatalogHealth
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	health := &wire.CatalogHealth{Address: s.config.Address, CaughtUp: s.live.Load() != nil, Release: wire.OwnRelease()}
-	for _, m := range s.config.Log.Members(ctx) {
-		health.Etcd = append(health.Etcd, &wire.EtcdMember{Address: m.Address, Answers: m.Answers, HasLeader: m.HasLeader, Leads: m.Leads, Release: m.Release})
+	var next sync.WaitGroup
+	if moving, canMove := s.config.Log.(*log.Moving); canMove {
+		next.Go(func() { health.NextEtcd = describeMembers(moving.NextMembers(ctx)) })
 	}
+	health.Etcd = describeMembers(s.config.Log.Members(ctx))
+	next.Wait()
 	return health, nil
+}
+
+func describeMembers(members []log.Member) (described []*wire.EtcdMember) {
+	for _, m := range members {
+		described = append(described, &wire.EtcdMember{Address: m.Address, Answers: m.Answers, HasLeader: m.HasLeader, Leads: m.Leads, Release: m.Release})
+	}
+	return described
 }

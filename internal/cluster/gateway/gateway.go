@@ -47,6 +47,7 @@ type Catalog interface {
 	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
 	Health(context.Context) []*wire.CatalogHealth
+	MoveLog(context.Context) (*wire.MoveLogResponse, error)
 }
 
 // Searcher is searcher.Searcher.
@@ -200,6 +201,7 @@ var routes = []route{
 	{"POST /api/v1/cluster/weights", adminToken, brief, (*Server).weigh},
 	{"POST /api/v1/machines/{name}/drain", adminToken, brief, (*Server).drainMachine},
 	{"POST /api/v1/upgrade/finish", adminToken, brief, (*Server).finishUpgrade},
+	{"POST /api/v1/etcd/move", adminToken, brief, (*Server).moveEtcd},
 	{"POST /api/v1/verify", adminToken, brief, (*Server).verify},
 	{"GET /healthz", open, probe, (*Server).healthz},
 	{"GET /readyz", open, probe, (*Server).readyz},

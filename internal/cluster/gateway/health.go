@@ -20,6 +20,8 @@ type health struct {
 	// catalogs are the addresses of those that have caught up with the log.
 	catalogs []string
 	etcd     []api.EtcdMember
+	// nextEtcd is the one that the log has yet to move to, if any.
+	nextEtcd []api.EtcdMember
 	answers  []*wire.CatalogHealth
 }
 
@@ -38,23 +40,33 @@ func stateOf(m *wire.EtcdMember) string {
 	return api.MemberDown
 }
 
-// healthOf gives each member the best state that any catalog saw, since a catalog may itself be cut off.
 func healthOf(answers []*wire.CatalogHealth) health {
 	h := health{answers: answers}
-	states := map[string]string{}
+	var present, next []*wire.EtcdMember
 	for _, answer := range answers {
 		if answer.CaughtUp {
 			h.catalogs = append(h.catalogs, answer.Address)
 		}
-		for _, m := range answer.Etcd {
-			best, seen := cmp.Or(states[m.Address], api.MemberDown), stateOf(m)
-			states[m.Address] = memberStates[min(slices.Index(memberStates, best), slices.Index(memberStates, seen))]
+		present = append(present, answer.Etcd...)
+		if !slices.Equal(addressesOf(answer.NextEtcd), addressesOf(answer.Etcd)) {
+			next = append(next, answer.NextEtcd...)
 		}
 	}
-	for _, address := range slices.Sorted(maps.Keys(states)) {
-		h.etcd = append(h.etcd, api.EtcdMember{Address: address, State: states[address]})
-	}
+	h.etcd, h.nextEtcd = bestStates(present), bestStates(next)
 	return h
+}
+
+// bestStates gives each member the best state that any catalog saw, since a catalog may itself be cut off.
+func bestStates(sightings []*wire.EtcdMember) (members []api.EtcdMember) {
+	states := map[string]string{}
+	for _, m := range sightings {
+		best, seen := cmp.Or(states[m.Address], api.MemberDown), stateOf(m)
+		states[m.Address] = memberStates[min(slices.Index(memberStates, best), slices.Index(memberStates, seen))]
+	}
+	for _, address := range slices.Sorted(maps.Keys(states)) {
+		members = append(members, api.EtcdMember{Address: address, State: states[address]})
+	}
+	return members
 }
 
 // voters returns the addresses of the members that are part of a quorum.

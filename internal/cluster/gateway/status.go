@@ -66,6 +66,7 @@ func (s *Server) status(c *call) error {
 	status.Lease = describeLease(now.Mirrors.GetLease())
 	status.Replicas, status.Zones = int(now.Cluster.GetReplicas()), zonesOf(now)
 	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
+	status.NextEtcd = found.nextEtcd
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()

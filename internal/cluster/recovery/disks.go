@@ -56,7 +56,7 @@ func (s *source) dropUnusedSeeds(ctx context.Context, disks []disk) error {
 			return err
 		case slices.ContainsFunc(disks, func(d disk) bool { return d.meta.Cluster.History() == seed.Cluster.History() }):
 			return nil
-		case !seed.AcceptedLoss: // An earlier release's, which kept the tokens. A recovery that goes on from it ends them.
+		case !seed.AcceptedLoss: // A move's or an earlier release's, which kept the tokens. A recovery that goes on from it ends them.
 			return nil
 		case s.unusedSeed == nil:
 			s.unusedSeed = seed

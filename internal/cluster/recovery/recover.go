@@ -56,6 +56,8 @@ type Recovery struct {
 	reached uint64
 	// done says that an earlier recovery, which no cluster has started from yet, had more.
 	done bool
+	// lossless says that the history is proved to have every answered write.
+	lossless bool
 }
 
 // Prepare finds the longest history that is left. The caller must Close the result.
@@ -200,7 +202,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	name := "recovery#" + rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.fromBackup, EndsTokens: true}
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.fromBackup, EndsTokens: !r.lossless}
 	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
 	if err != nil {
 		return err
@@ -223,7 +225,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
-	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), true
+	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), !r.lossless
 	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)
 		return nil

@@ -15,12 +15,18 @@ func CheckHead(ctx context.Context, member Ranger) error {
 	if err != nil {
 		return err
 	}
+	revision := found.Header.GetRevision()
+	if len(found.Kvs) == 0 { // The log may be moving here.
+		if found, err = member.Range(ctx, &pb.RangeRequest{Key: copiedKey, Revision: revision, Serializable: true}); err != nil {
+			return err
+		}
+	}
 	head, err := decodeHead(found.Kvs)
 	if err != nil {
 		return err
 	}
 	fromHead := &pb.RangeRequest{
-		Key: entryKey(head.Epoch), RangeEnd: entryKey(math.MaxUint64), Limit: 2, Revision: found.Header.GetRevision(), Serializable: true,
+		Key: entryKey(head.Epoch), RangeEnd: entryKey(math.MaxUint64), Limit: 2, Revision: revision, Serializable: true,
 	}
 	if found, err = member.Range(ctx, fromHead); err != nil {
 		return err

@@ -52,6 +52,7 @@ func TestContract(t *testing.T) {
 			pool, addr := startEtcd(t)
 			return log.NewWitnessedEtcd(pool, []string{addr})
 		},
+		"yet to move": func(t *testing.T) log.Log { return moving(newPlace(t), newPlace(t)) },
 	}
 	rules := map[string]func(*testing.T, log.Log){
 		"append": testAppend, "limits": testLimits, "racing writers": testRacingWriters, "trim": testTrim, "fork": testFork,

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
@@ -43,7 +44,7 @@ func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 // Head returns the newest position.
 func (l *Etcd) Head(ctx context.Context) (Position, error) {
 	head, err := ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (Position, error) {
-		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: headKey})
+		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: headKey, RangeEnd: headEnd})
 		if err != nil {
 			return Position{}, err
 		}
@@ -58,7 +59,7 @@ func (l *Etcd) Head(ctx context.Context) (Position, error) {
 // Anchor returns the newest anchor. Its reader gets the entries up to its checkpoint, so they are witnessed first.
 // That takes a head that is read after the anchor: one that the caller has read before may be older than the checkpoint.
 func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
-	anchor, err := l.agreedAnchor(ctx)
+	anchor, err := l.readAgreed(ctx, anchorKey)
 	if err != nil {
 		return nil, err
 	}
@@ -69,25 +70,38 @@ func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
 	if _, err := l.witness(ctx, head); err != nil {
 		return nil, err
 	}
-	return anchor, nil
+	return valueOf(anchor[0]), nil
 }
 
-// agreedAnchor asks until a majority has given the same anchor, since only its reader can check it.
-func (l *Etcd) agreedAnchor(ctx context.Context) ([]byte, error) {
-	anchors := newVotes(len(l.members))
-	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (anchor []byte, _ error) {
-		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: anchorKey})
+// readAgreed reads some keys at one revision, until a majority has given the same values. It is for those that have no checksum.
+func (l *Etcd) readAgreed(ctx context.Context, keys ...[]byte) ([][]*mvccpb.KeyValue, error) {
+	txn := &pb.TxnRequest{}
+	for _, key := range keys {
+		txn.Success = append(txn.Success, read(key, nil))
+	}
+	values := newVotes(len(l.members))
+	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
+		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return nil, err
 		}
-		if len(response.Kvs) > 0 {
-			anchor = response.Kvs[0].Value
+		var said []string
+		for i := range keys {
+			results = append(results, found(response, i))
+			said = append(said, string(valueOf(results[i])))
 		}
-		if !anchors.add(slices.Index(l.members, member), string(anchor)) {
-			return nil, errors.New("no majority has given the same anchor")
+		if !values.add(slices.Index(l.members, member), fmt.Sprintf("%q", said)) {
+			return nil, errors.New("no majority has given the same values")
 		}
-		return anchor, nil
+		return results, nil
 	})
+}
+
+func valueOf(found []*mvccpb.KeyValue) []byte {
+	if len(found) == 0 {
+		return nil
+	}
+	return found[0].Value
 }
 
 // Read returns a page of entries.
@@ -129,9 +143,12 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 	}
 	key, value := entryKey(entry.Epoch), encodeEntry(entry)
 	txn := &pb.TxnRequest{
-		Compare: []*pb.Compare{headIs(after)},
+		Compare: []*pb.Compare{holdsPosition(headKey, after), isAbsent(sealKey)},
 		Success: []*pb.RequestOp{put(headKey, encodeHead(entry.Position)), put(key, value)},
-		Failure: []*pb.RequestOp{read(key, nil)},
+		Failure: []*pb.RequestOp{read(key, nil), read(sealKey, nil)},
+	}
+	if after == (Position{}) {
+		txn.Compare = append(txn.Compare, isAbsent(claimKey))
 	}
 	if anchor != nil {
 		txn.Success = append(txn.Success, put(anchorKey, anchor))
@@ -149,7 +166,10 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 		return Entry{}, err
 	}
 	if !response.Succeeded {
-		stored := response.Responses[0].GetResponseRange().GetKvs()
+		stored := found(response, 0)
+		if hasSeal(found(response, 1)) {
+			return Entry{}, ErrMoved
+		}
 		if len(stored) == 0 && attempts.Load() > 1 {
 			return Entry{}, errors.New("can't tell whether the entry was appended and then trimmed")
 		}
@@ -164,13 +184,30 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 	return entry, nil
 }
 
-// headIs compares the head's value. That the next entry is absent would be
+// holdsPosition compares the value of a head. That the next entry is absent would be
 // true again once it was trimmed.
-func headIs(p Position) *pb.Compare {
+func holdsPosition(key []byte, p Position) *pb.Compare {
 	if p == (Position{}) {
-		return &pb.Compare{Key: headKey, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+		return isAbsent(key)
 	}
-	return &pb.Compare{Key: headKey, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: encodeHead(p)}}
+	return hasValue(key, encodeHead(p))
+}
+
+func isAbsent(key []byte) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+}
+
+func hasValue(key, value []byte) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}
+}
+
+// found returns the result of one of a transaction's reads.
+func found(response *pb.TxnResponse, read int) []*mvccpb.KeyValue {
+	return response.Responses[read].GetResponseRange().GetKvs()
+}
+
+func remove(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
 }
 
 func put(key, value []byte) *pb.RequestOp {

@@ -21,6 +21,8 @@ const (
 	// silenceLimit drops a watch on a member that is paused or cut off. The
 	// catalog's leader appends at least every 300 ms.
 	silenceLimit = 450 * time.Millisecond
+	// watchPause follows a watch that has failed, as when its member stops. Searches wait meanwhile, so it only keeps the loop from spinning.
+	watchPause = 2 * time.Millisecond
 )
 
 // Follow passes on each entry later than after. Only linearizable reads decide
@@ -31,7 +33,7 @@ func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) erro
 	for ctx.Err() == nil {
 		page, err := f.readPage(ctx)
 		l.page.note(page.entries, err)
-		if isFinding(err) {
+		if isFinal(err) {
 			return err
 		}
 		if err != nil {
@@ -68,7 +70,7 @@ type page struct {
 func (f *follower) readPage(ctx context.Context) (page, error) {
 	after := f.at
 	first, count := after.Epoch+1, uint64(f.log.page.entries())
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(first), entryKey(first+count))}}
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, headEnd), read(entryKey(first), entryKey(first+count))}}
 	return ask(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
@@ -81,10 +83,10 @@ func (f *follower) readPage(ctx context.Context) (page, error) {
 // decodePage keeps the entries that continue after. It fails only if the first doesn't, since another member may have the rest whole.
 func decodePage(response *pb.TxnResponse, after Position) (p page, err error) {
 	p.revision = response.Header.GetRevision()
-	if p.head, err = decodeHead(response.Responses[0].GetResponseRange().GetKvs()); err != nil {
+	if p.head, err = decodeHead(found(response, 0)); err != nil {
 		return p, err
 	}
-	stored := response.Responses[1].GetResponseRange().GetKvs()
+	stored := found(response, 1)
 	if len(stored) == 0 {
 		return p, CheckNext(after, p.head, nil)
 	}
@@ -148,7 +150,11 @@ func (f *follower) watch(ctx context.Context, revision int64) error {
 	heard, due := time.Now(), uint64(0)
 	for {
 		select {
-		case event := <-events:
+		case event, open := <-events:
+			if !open {
+				wait.Sleep(ctx, watchPause)
+				return nil
+			}
 			entry, ok := f.continues(event)
 			if !ok {
 				return nil
@@ -173,8 +179,9 @@ func (f *follower) continues(event *mvccpb.Event) (Entry, bool) {
 	return entry, err == nil && entry.Epoch == f.at.Epoch+1 && entry.Parent == f.at.Hash
 }
 
-// receive sends a watch's events until it fails. A failure shows as silence.
+// receive sends a watch's events until it fails, and then closes the channel.
 func receive(ctx context.Context, member *grpc.ClientConn, revision int64, events chan<- *mvccpb.Event) {
+	defer close(events)
 	stream, err := pb.NewWatchClient(member).Watch(ctx)
 	if err != nil {
 		return

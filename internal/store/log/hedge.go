@@ -31,7 +31,7 @@ const (
 func ask[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	findings := newVotes(len(l.members))
 	policy := hedge.Policy{
-		Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true, Final: isFinding,
+		Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true, Final: isFinal,
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) {
 		value, err := attempt(ctx, l.members[member])
@@ -40,11 +40,14 @@ func ask[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(
 		}
 		return value, err
 	})
-	if err != nil && !isFinding(err) {
+	if err != nil && !isFinal(err) {
 		return value, fmt.Errorf("no answer from etcd: %w", err)
 	}
 	return value, err
 }
+
+// isFinal reports whether an error is an answer. One member's word is enough for a seal, which no flipped bit can make.
+func isFinal(err error) bool { return isFinding(err) || errors.Is(err, ErrMoved) }
 
 // isFinding reports whether an error says that the log can't be read on.
 func isFinding(err error) bool {

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -12,6 +13,11 @@ import (
 //	/spur/head                      format(1) epoch(8) hash(32)
 //	/spur/entries/<epoch, 16 hex>   format(1) epoch(8) hash(32) parent(32) payload
 //	/spur/anchor                    the caller's bytes
+//	/spur/head/sealed               once the log has left this etcd: the other one's claim
+//	/spur/claim                     if the log is moving to this etcd, or has: a random id
+//	/spur/copied                    while it is moving here: the last entry so far, as a head
+//
+// The format byte is never raised, since no hash covers it: a later release's could not be told from damage. It is payloads that have versions.
 const (
 	format      = 1
 	headSize    = 1 + 8 + 32
@@ -21,6 +27,11 @@ const (
 var (
 	headKey   = []byte("/spur/head")
 	anchorKey = []byte("/spur/anchor")
+	// sealKey follows headKey, so that one read up to headEnd finds both.
+	sealKey   = []byte("/spur/head/sealed")
+	headEnd   = []byte("/spur/head0")
+	claimKey  = []byte("/spur/claim")
+	copiedKey = []byte("/spur/copied")
 )
 
 const entryPrefix = "/spur/entries/"
@@ -35,10 +46,17 @@ func encodeEntry(e Entry) []byte {
 	return append(append(encodeHead(e.Position), e.Parent[:]...), e.Payload...)
 }
 
-// decodeHead takes the result of reading headKey.
+func hasSeal(found []*mvccpb.KeyValue) bool {
+	return len(found) > 0 && bytes.Equal(found[len(found)-1].Key, sealKey)
+}
+
+// decodeHead takes the result of reading headKey. If that read went on to headEnd, it may fail with ErrMoved.
 func decodeHead(found []*mvccpb.KeyValue) (Position, error) {
 	if len(found) == 0 {
 		return Position{}, nil
+	}
+	if hasSeal(found) {
+		return Position{}, ErrMoved
 	}
 	return decodePosition(found[0], headSize)
 }

@@ -27,6 +27,8 @@ var (
 	ErrForked = errors.New("the log doesn't continue what was read before")
 	// ErrFull means that etcd has reached its quota, and takes no entry from anyone.
 	ErrFull = errors.New("etcd is full")
+	// ErrMoved means that the log has ended in this etcd, and goes on in another: see Moving.
+	ErrMoved = errors.New("the log has moved to another etcd")
 	// ErrDamaged means that a stored value fails its hash, or has an unknown format.
 	ErrDamaged = errors.New("the log is damaged")
 )
@@ -58,7 +60,7 @@ type Log interface {
 	// ErrConflict the entry may have landed, or may yet.
 	Append(ctx context.Context, after Position, payload, anchor []byte) (Entry, error)
 	// Follow passes on each later entry, and waits out outages. It ends with ctx's
-	// error, each's, ErrTrimmed, ErrDamaged or ErrForked (also if the head is behind after).
+	// error, each's, ErrTrimmed, ErrDamaged, ErrMoved or ErrForked (also if the head is behind after).
 	Follow(ctx context.Context, after Position, each func(Entry) error) error
 	// Read returns a few consecutive entries, from the oldest kept one at or after an epoch.
 	Read(ctx context.Context, from uint64) ([]Entry, error)

@@ -37,6 +37,8 @@ type Witness struct {
 
 	mu     sync.Mutex
 	newest Position
+	// sealed says that the log has moved on to another etcd.
+	sealed bool
 }
 
 // Ranger reads a member's own keys.
@@ -46,12 +48,12 @@ type Ranger interface {
 
 // NewWitness takes one of so many members, which must have applied a write that it made since it started.
 func NewWitness(ctx context.Context, member Ranger, name string, members int) (*Witness, error) {
-	found, err := member.Range(ctx, &pb.RangeRequest{Key: headKey, Serializable: true})
+	found, err := member.Range(ctx, &pb.RangeRequest{Key: headKey, RangeEnd: headEnd, Serializable: true})
 	if err != nil {
 		return nil, err
 	}
 	head, _ := decodeHead(found.Kvs) // Its readers will find that it is damaged, and stop.
-	return &Witness{name: name, members: members, newest: head}, nil
+	return &Witness{name: name, members: members, newest: head, sealed: hasSeal(found.Kvs)}, nil
 }
 
 // Tell implements wire.WitnessServer.
@@ -61,7 +63,10 @@ func (w *Witness) Tell(_ context.Context, told *wire.LogPosition) (*wire.Testimo
 	if told.Epoch > w.newest.Epoch {
 		w.newest = positionOf(told)
 	}
-	return &wire.Testimony{Newest: w.newest.message(), Member: w.name, Members: uint32(w.members)}, nil
+	w.sealed = w.sealed || told.Sealed
+	newest := w.newest.message()
+	newest.Sealed = w.sealed
+	return &wire.Testimony{Newest: newest, Member: w.name, Members: uint32(w.members)}, nil
 }
 
 // Describe implements wire.WitnessServer.
@@ -92,10 +97,13 @@ func (l *Etcd) Seen(ctx context.Context) (Position, error) {
 		return l.Head(ctx)
 	}
 	for {
-		_, newest, err := l.tell(ctx, Position{})
+		heard, err := l.tell(ctx, &wire.LogPosition{})
+		if heard.sealed {
+			return Position{}, ErrMoved
+		}
 		if err == nil {
-			l.seen.Store(newest.Epoch)
-			return newest, nil
+			l.seen.Store(heard.newest.Epoch)
+			return heard.newest, nil
 		}
 		if !wait.Sleep(ctx, retryPause) {
 			return Position{}, err
@@ -111,12 +119,27 @@ func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err err
 	if !l.witnessed {
 		return p.Epoch, nil
 	}
-	oldest, _, err := l.tell(ctx, p)
-	return oldest.Epoch, err
+	heard, err := l.tell(ctx, p.message())
+	return heard.oldest.Epoch, err
 }
 
-// tell calls each member once, and returns the range of the first majority's positions.
-func (l *Etcd) tell(ctx context.Context, p Position) (oldest, newest Position, err error) {
+// witnessSeal makes every later Seen fail with ErrMoved. The seal must be in etcd.
+func (l *Etcd) witnessSeal(ctx context.Context) error {
+	if !l.witnessed {
+		return nil
+	}
+	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true})
+	return err
+}
+
+// testimonies is the range of some witnesses' positions, and whether any knows of a seal.
+type testimonies struct {
+	oldest, newest Position
+	sealed         bool
+}
+
+// tell calls each member once, and returns what the first majority says.
+func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition) (said testimonies, err error) {
 	type answer struct {
 		*wire.Testimony
 		err error
@@ -127,7 +150,7 @@ func (l *Etcd) tell(ctx context.Context, p Position) (oldest, newest Position, e
 			// The last call is left to end by itself, which costs less than cancelling it.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessLimit)
 			defer cancel()
-			testimony, err := wire.NewWitnessClient(member).Tell(ctx, p.message())
+			testimony, err := wire.NewWitnessClient(member).Tell(ctx, told)
 			answers <- answer{testimony, err}
 		}()
 	}
@@ -138,23 +161,24 @@ func (l *Etcd) tell(ctx context.Context, p Position) (oldest, newest Position, e
 		select {
 		case next = <-answers:
 		case <-ctx.Done():
-			return oldest, newest, ctx.Err()
+			return said, ctx.Err()
 		}
 		if next.err != nil {
 			failure = cmp.Or(failure, next.err)
 			continue
 		}
 		at := positionOf(next.Newest)
-		if len(heard) == 0 || at.Epoch < oldest.Epoch {
-			oldest = at
+		if len(heard) == 0 || at.Epoch < said.oldest.Epoch {
+			said.oldest = at
 		}
-		if at.Epoch > newest.Epoch {
-			newest = at
+		if at.Epoch > said.newest.Epoch {
+			said.newest = at
 		}
+		said.sealed = said.sealed || next.Newest.GetSealed()
 		heard[next.Member] = true
 		if len(heard) > int(next.Members)/2 {
-			return oldest, newest, nil
+			return said, nil
 		}
 	}
-	return oldest, newest, errors.Join(errUnwitnessed, failure)
+	return said, errors.Join(errUnwitnessed, failure)
 }

@@ -245,6 +245,11 @@ func (c *Client) FindObject(ctx context.Context, name string) error {
 	return err
 }
 
+// MoveLog has the leader move the log to the next etcd, which takes as long as copying it.
+func (c *Client) MoveLog(ctx context.Context) (*wire.MoveLogResponse, error) {
+	return askLeaderWithin(ctx, c, time.Hour, wire.CatalogClient.MoveLog, &wire.Empty{})
+}
+
 // Pace is a pacing.Ask.
 func (c *Client) Pace(ctx context.Context, req *wire.PaceRequest) (*wire.PaceResponse, error) {
 	return askLeader(ctx, c, wire.CatalogClient.Pace, req)
