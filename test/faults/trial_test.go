@@ -79,7 +79,11 @@ type trial struct {
 
 func begin(t *testing.T, seed uint64, shape harness.Shape, changes ...func(*checker.Config)) *trial {
 	t.Parallel()
-	tr := &trial{T: t, Fleet: harness.NewFleet(t, shape), shards: shape.Shards}
+	return beginOn(t, seed, harness.NewFleet(t, shape), shape.Shards, changes...)
+}
+
+func beginOn(t *testing.T, seed uint64, fleet *harness.Fleet, shards int, changes ...func(*checker.Config)) *trial {
+	tr := &trial{T: t, Fleet: fleet, shards: shards}
 	var urls []string
 	for _, gateway := range tr.Members(harness.Gateway) {
 		tr.admin, urls = gateway.Admin, append(urls, gateway.Admin.URL)

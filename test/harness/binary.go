@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,6 +34,11 @@ func Binary(t testing.TB) string {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	return buildAs("test", func(string, string) ([]string, error) { return nil, nil })
+})
+
+// buildAs builds spur in the folder bin/NAME. prepare gets the module's folder and that one, and returns more flags for the go command.
+func buildAs(name string, prepare func(root, dir string) ([]string, error)) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
@@ -41,9 +47,9 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := dependOnSources(root); err != nil {
 		return "", err
 	}
-	dir, flags := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
-	// It finds races inside real processes. It is off because they then run slower; by how much wasn't measured.
-	// Turn it on after a change to concurrent code. No journal entry covers it.
+	dir, flags := filepath.Join(root, "bin", name), []string{"build", "-buildvcs=false"}
+	// It finds races inside real processes. It is off because they then run several times slower.
+	// Turn it on after a change to concurrent code.
 	if os.Getenv("SPUR_TEST_RACE") != "" {
 		dir += "-race"
 		flags = append(flags, "-race")
@@ -57,14 +63,18 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
+	more, err := prepare(root, dir)
+	if err != nil {
+		return "", err
+	}
 	path := filepath.Join(dir, "spur")
-	compile := exec.Command("go", append(flags, "-o", path, "./cmd/spur")...)
+	compile := exec.Command("go", slices.Concat(flags, more, []string{"-o", path, "./cmd/spur"})...)
 	compile.Dir = root
 	if output, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building spur: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // dependOnSources lists the binary's source folders. `go test` notes what a test has listed, so it
 // won't reuse a cached pass after a change to code that the test only runs and doesn't import.

@@ -26,12 +26,16 @@ type child struct {
 }
 
 // startChild runs spur in a process group of its own, with its output appended to log.
-func startChild(t testing.TB, name, log string, env []string, args ...string) *child {
+// An empty binary stands for Binary's.
+func startChild(t testing.TB, binary, name, log string, env []string, args ...string) *child {
 	t.Helper()
+	if binary == "" {
+		binary = Binary(t)
+	}
 	output, err := os.OpenFile(log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(t, err)
 	defer output.Close()
-	command := exec.Command(Binary(t), args...)
+	command := exec.Command(binary, args...)
 	command.Env = Environment(env)
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = procattr.Child()

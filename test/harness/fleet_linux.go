@@ -20,8 +20,10 @@ import (
 
 // The roles of a Fleet's members.
 const (
-	Etcd    = "etcd"
-	Catalog = "catalog"
+	Etcd = "etcd"
+	// OtherEtcd is a member of a second etcd, which the catalogs know only after GiveEtcds.
+	OtherEtcd = "other-etcd"
+	Catalog   = "catalog"
 	// Feeder is a gateway that has no clients, so that it can be kept from what it feeds while pushes go on.
 	Feeder  = "feeder"
 	Gateway = "gateway"
@@ -45,6 +47,8 @@ type Shape struct {
 	StoreFlags []string
 	// Secret is the cluster's secret. The default is a random one.
 	Secret string
+	// Interpose, if set, returns the address through which others call a member that listens at another.
+	Interpose func(role, listen string) string
 	// Supervised has Await restart a member that has ended by itself. A panic still fails the test.
 	Supervised bool
 }
@@ -60,12 +64,14 @@ type Fleet struct {
 	dir     string
 	network *network
 	members []*Member
+	// etcd and nextEtcd are as in GiveEtcds.
+	etcd, nextEtcd string
 }
 
 // NewFleet starts every member, and returns once all replicas serve.
 func NewFleet(t testing.TB, shape Shape) *Fleet {
 	t.Helper()
-	f := &Fleet{AdminToken: rand.Text(), t: t, shape: shape, dir: workDir(t), Store: newStore(t), network: newNetwork(t)}
+	f := &Fleet{AdminToken: rand.Text(), t: t, shape: shape, dir: workDir(t), Store: newStore(t), network: newNetwork(t), etcd: Etcd}
 	t.Cleanup(f.KillAll)
 	secret := cmp.Or(shape.Secret, rand.Text()+rand.Text())
 	require.NoError(t, os.WriteFile(f.path("secret"), []byte(secret), 0o600))
@@ -74,7 +80,7 @@ func NewFleet(t testing.TB, shape Shape) *Fleet {
 		f.shape.StoreFlags = []string{"--store", "s3://" + bucket, "--s3-endpoints", "http://" + f.network.front(t, StoreName, f.Store.addr)}
 		f.shape.Env = append(slices.Clone(shape.Env), "AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test")
 	}
-	for _, role := range []string{Etcd, Catalog, Feeder, Gateway, Shard} {
+	for _, role := range []string{Etcd, OtherEtcd, Catalog, Feeder, Gateway, Shard} {
 		for range shape.Members[role] {
 			f.Add(role)
 		}
@@ -96,9 +102,13 @@ func (f *Fleet) Add(role string) *Member {
 	if f.shape.Zones > 0 {
 		m.Zone = fmt.Sprint("zone", len(f.Members(role))%f.shape.Zones+1)
 	}
-	m.advertise = f.network.front(f.t, m.Name, m.listen)
+	called := m.listen
+	if f.shape.Interpose != nil {
+		called = f.shape.Interpose(role, m.listen)
+	}
+	m.advertise = f.network.front(f.t, m.Name, called)
 	switch role {
-	case Etcd:
+	case Etcd, OtherEtcd:
 		m.Dir, m.peer = f.path(m.Name), f.network.front(f.t, m.Name, m.secondAddress)
 	case Catalog, Shard:
 		m.Dir = f.path(m.Name)
@@ -127,25 +137,25 @@ func (f *Fleet) addresses(role string) string {
 }
 
 func (f *Fleet) arguments(m *Member) []string {
-	command := m.Role
-	if m.Role == Feeder {
-		command = Gateway
-	}
+	command := cmp.Or(map[string]string{Feeder: Gateway, OtherEtcd: Etcd}[m.Role], m.Role)
 	args := []string{command, "--secret-file", f.path("secret"), "--listen", m.listen, "--advertise", m.advertise, "--metrics-listen", m.metrics}
 	if m.Dir != "" {
 		args = append(args, "--data", m.Dir)
 	}
-	if m.Role != Etcd {
+	if command != Etcd {
 		args = append(args, f.shape.StoreFlags...)
 	}
 	catalogs := f.addresses(Catalog)
 	switch m.Role {
-	case Etcd:
-		members := f.list(Etcd, func(m *Member) string { return m.Name + "=" + m.peer })
+	case Etcd, OtherEtcd:
+		members := f.list(m.Role, func(m *Member) string { return m.Name + "=" + m.peer })
 		args = append(args, "--name", m.Name, "--members", members, "--peer-listen", m.secondAddress)
 	case Catalog:
-		args = append(args, "--etcd", f.addresses(Etcd), "--shards", strconv.Itoa(f.shape.Shards),
+		args = append(args, "--etcd", f.addresses(f.etcd), "--shards", strconv.Itoa(f.shape.Shards),
 			"--replicas", strconv.Itoa(f.shape.Replicas), "--min-nodes", strconv.Itoa(f.shape.Members[Shard]))
+		if f.nextEtcd != "" {
+			args = append(args, "--next-etcd", f.addresses(f.nextEtcd))
+		}
 	case Gateway, Feeder:
 		args = append(args, "--http", m.secondAddress, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
 	case Shard:
@@ -156,6 +166,9 @@ func (f *Fleet) arguments(m *Member) []string {
 	}
 	return append(args, f.shape.Flags[command]...)
 }
+
+// GiveEtcds names, by their members' roles, the etcd and the next etcd of the catalogs that start from now on. The next may be empty.
+func (f *Fleet) GiveEtcds(present, next string) { f.etcd, f.nextEtcd = present, next }
 
 // StartAll starts the members that aren't running.
 func (f *Fleet) StartAll() {
@@ -230,7 +243,7 @@ func (f *Fleet) Await(what string, try func(context.Context) error) {
 	})
 }
 
-var leaderMetrics = map[string]string{Etcd: "etcd_server_is_leader", Catalog: "spur_catalog_leader"}
+var leaderMetrics = map[string]string{Etcd: "etcd_server_is_leader", OtherEtcd: "etcd_server_is_leader", Catalog: "spur_catalog_leader"}
 
 // Leader returns the one member that leads etcd or the catalog.
 func (f *Fleet) Leader(role string) *Member {

@@ -23,6 +23,8 @@ type Member struct {
 	Zone  string
 	Dir   string           // its disk, or ""
 	Admin *contract.Client // of a gateway
+	// Binary, if set, is run at the next start in place of the working tree's.
+	Binary string
 
 	fleet *Fleet
 	child *child // nil while it is meant to be down
@@ -39,7 +41,7 @@ func (m *Member) Start() {
 	env := append([]string{"GOMAXPROCS=2"}, f.shape.Env...)
 	// A cut must hold from the process's first connection.
 	f.network.update(func() {
-		m.child = startChild(f.t, m.Name, f.path(m.Name+".log"), env, f.arguments(m)...)
+		m.child = startChild(f.t, m.Binary, m.Name, f.path(m.Name+".log"), env, f.arguments(m)...)
 		m.child.Dir, f.network.pids[m.Name] = m.Dir, m.child.PID
 	})
 }
@@ -57,6 +59,18 @@ func (m *Member) Stop() {
 	<-m.child.exited
 	require.NoError(m.fleet.t, m.child.err, m.Name)
 	m.Kill()
+}
+
+// AwaitEnd waits until the member has ended by itself, and returns the error of its exit status.
+func (m *Member) AwaitEnd() error {
+	Eventually(m.fleet.t, m.Name+" to end", func(context.Context) error {
+		if m.child.running() {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	defer m.Kill()
+	return m.child.err
 }
 
 // Running reports whether the member was started, and has neither been killed nor ended by itself.
@@ -105,7 +119,7 @@ func (m *Member) Metric(ctx context.Context, name string) (float64, error) {
 
 func (m *Member) healthy(ctx context.Context) error {
 	switch m.Role {
-	case Etcd:
+	case Etcd, OtherEtcd:
 		led, err := m.Metric(ctx, "etcd_server_has_leader")
 		learner, _ := m.Metric(ctx, "etcd_server_is_learner")
 		if err == nil && (led != 1 || learner != 0) {

@@ -32,7 +32,7 @@ type Spawned struct {
 func (w Workshop) Spawn(name string, args ...string) *Spawned {
 	w.t.Helper()
 	log := filepath.Join(w.Dir, name+".log")
-	s := &Spawned{startChild(w.t, name, log, w.Env, args...), w.t, log}
+	s := &Spawned{startChild(w.t, "", name, log, w.Env, args...), w.t, log}
 	w.t.Cleanup(s.Crash)
 	return s
 }

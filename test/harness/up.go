@@ -25,6 +25,8 @@ type Cluster struct {
 	Admin      *contract.Client
 	// Env is added to the environment at the next start.
 	Env []string
+	// Binary, if set, is run at the next start in place of the working tree's.
+	Binary string
 
 	t   testing.TB
 	log string
@@ -80,7 +82,7 @@ func (c *Cluster) Stop(signal syscall.Signal) error {
 func (c *Cluster) Launch(args ...string) {
 	c.t.Helper()
 	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
-	c.up = startChild(c.t, "up", c.log, c.Env, append(own, args...)...)
+	c.up = startChild(c.t, c.Binary, "up", c.log, c.Env, append(own, args...)...)
 }
 
 // Crash kills `spur up` and all of its processes with no warning.

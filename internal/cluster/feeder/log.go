@@ -74,7 +74,7 @@ func (f *Feeder) followLog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		err := f.followFromHead(ctx)
 		if errors.Is(err, release.ErrOutdated) {
-			return err
+			return release.ErrOutdated
 		}
 		noteFailure(ctx, "follow", err)
 		wait.Sleep(ctx, signOfLife/10)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -241,7 +242,15 @@ func FuzzRun(f *testing.F) {
 			return nil
 		})
 		if err != nil {
-			require.True(t, errors.Is(err, segment.ErrDamaged) || errors.Is(err, errFault), err)
+			require.True(t, errors.Is(err, segment.ErrDamaged) || errors.Is(err, errFault) || errors.Is(err, release.ErrTooNew), err)
 		}
 	})
+}
+
+func TestALaterVersionIsNotDamage(t *testing.T) {
+	later := []byte(magic)
+	later[len(magic)-1]++
+	_, err := parse(later)
+	require.ErrorIs(t, err, release.ErrTooNew)
+	require.NotErrorIs(t, err, segment.ErrDamaged)
 }

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/disk"
 )
 
@@ -89,4 +92,16 @@ func TestBuiltInTablesAreThoseOfVersion1(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, fmt.Sprintf("%x", sha256.Sum256(data))[:16], path)
 	}
+}
+
+func TestALaterVersionIsNotDamage(t *testing.T) {
+	data := slices.Clone(bytesOf(t, build(t, goldenDocs())))
+	footer := data[len(data)-footerSize:]
+	le.PutUint32(footer[len(magic):], version+1)
+	le.PutUint32(footer[footerSize-4:], disk.Checksum(footer[:footerSize-4]))
+	path := filepath.Join(t.TempDir(), "later.seg")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	_, err := Open(disk.Local().Path(path))
+	require.ErrorIs(t, err, release.ErrTooNew)
+	require.NotErrorIs(t, err, ErrDamaged)
 }

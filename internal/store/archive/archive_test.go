@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/log"
@@ -69,4 +70,10 @@ func TestOnlyASeedLetsAnEmptyLogStartOnAUsedStore(t *testing.T) {
 	require.NoError(t, err)
 	_, err = archive.ForEmptyLog(t.Context(), store)
 	require.ErrorIs(t, err, archive.ErrUsed, "a seed is good for one start")
+}
+
+func TestALaterVersionIsNotDamage(t *testing.T) {
+	_, err := stored(t, frame.Seal([]byte("SPURLOG\xff"), 0))
+	require.ErrorIs(t, err, release.ErrTooNew)
+	require.NotErrorIs(t, err, frame.ErrDamaged)
 }

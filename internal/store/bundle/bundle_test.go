@@ -2,6 +2,7 @@ package bundle_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -157,10 +159,20 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, table, rest []byte) {
 		header := frame.Seal(slices.Clone(table), 0)
 		if _, err := describe(&object{data: slices.Concat(header, rest)}, &wire.BundleRef{HeaderLength: uint32(len(header))}); err != nil {
-			require.ErrorIs(t, err, frame.ErrDamaged)
+			require.True(t, errors.Is(err, frame.ErrDamaged) || errors.Is(err, release.ErrTooNew), err)
 		}
 		if _, err := bundle.DecodeSlice(nil, frame.Seal(slices.Clone(rest), 0)); err != nil {
 			require.ErrorIs(t, err, frame.ErrDamaged)
 		}
 	})
+}
+
+func TestALaterVersionIsNotDamage(t *testing.T) {
+	later := frame.Seal([]byte("SPURBDL\xff"), 0)
+	_, read := describe(&object{data: later}, &wire.BundleRef{HeaderLength: uint32(len(later))})
+	_, checked := bundle.Check(later, 0)
+	for _, err := range []error{read, checked} {
+		require.ErrorIs(t, err, release.ErrTooNew)
+		require.NotErrorIs(t, err, frame.ErrDamaged)
+	}
 }

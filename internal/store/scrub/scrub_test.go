@@ -2,12 +2,14 @@ package scrub
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 )
@@ -37,6 +39,7 @@ func TestAnObjectIsBadOnlyIfTheStoreWorks(t *testing.T) {
 		"it is absent":                {store: memstore.New(), failures: []error{objstore.ErrNotFound}, bad: true},
 		"one read fails":              {store: memstore.New(), failures: []error{errBusy, nil}},
 		"every read fails":            {store: memstore.New(), failures: []error{errBusy, errBusy, errBusy}, bad: true},
+		"a later release wrote it":    {store: memstore.New(), failures: slices.Repeat([]error{release.ErrTooNew}, attempts), unknown: true},
 		"the store isn't there":       {store: objstore.AttachDir(t.TempDir()), failures: []error{errBusy, errBusy, errBusy}, unknown: true},
 		"the store denies everything": {store: objstore.AttachDir(t.TempDir()), failures: []error{objstore.ErrNotFound}, unknown: true},
 	} {

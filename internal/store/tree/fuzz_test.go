@@ -1,11 +1,13 @@
 package tree
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
@@ -26,9 +28,17 @@ func FuzzDecode(f *testing.F) {
 			require.NotEmpty(t, entries)
 		}
 		if blocks, err := decodeIndex(data, size, 0); err != nil {
-			require.ErrorIs(t, err, frame.ErrDamaged)
+			require.True(t, errors.Is(err, frame.ErrDamaged) || errors.Is(err, release.ErrTooNew), err)
 		} else if len(blocks) > 0 {
 			require.Equal(t, size, blocks[len(blocks)-1].end)
 		}
 	})
+}
+
+func TestALaterVersionIsNotDamage(t *testing.T) {
+	later := []byte(magic + "anything")
+	later[len(magic)-1]++
+	_, err := decodeIndex(frame.Seal(later, 0), 0, 0)
+	require.ErrorIs(t, err, release.ErrTooNew)
+	require.NotErrorIs(t, err, frame.ErrDamaged)
 }

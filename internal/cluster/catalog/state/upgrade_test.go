@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
@@ -132,4 +134,13 @@ func BenchmarkConversion(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/repos, "ns/repo")
 	b.ReportMetric(float64(t.unread.Len())/repos, "bytes/repo")
+}
+
+func TestAnEntryOfALaterFormatIsNeitherAppliedNorDamage(t *testing.T) {
+	h := replayFixture(t, fixtures[len(fixtures)-1])
+	before := h.dump()
+	_, err := h.Apply(h.Position().Next(encoded(&wire.Batch{Format: Format + 1})), func(stamp time.Time) time.Time { return stamp })
+	require.ErrorIs(t, err, release.ErrTooNew)
+	require.NotErrorIs(t, err, ErrDamaged)
+	require.Equal(t, before, h.dump())
 }
