@@ -3,6 +3,8 @@ package api
 const (
 	// HostUserPrefix begins the name of each user who signs in at a provider. The provider's id for them follows.
 	HostUserPrefix = "host:"
+	// LinkedUserPrefix does so if that is an OIDC provider, and not the code host. Their subject follows.
+	LinkedUserPrefix = HostUserPrefix + "oidc:"
 	// RosterTeam holds those users who may use Spur. The others' tokens, sessions and JWTs are refused.
 	RosterTeam = "host/accounts"
 )

@@ -51,7 +51,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 	}{
 		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
 		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
-		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), upgradeCommand()}},
+		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), accessCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), upgradeCommand()}},
 		{"Running a cluster:", roles},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

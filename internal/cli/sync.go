@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/net/netutil"
 
 	"github.com/spur-search/spur/api"
@@ -32,6 +33,8 @@ const (
 	defaultMaxDelete = 10
 	// passesUntilStale lets one pass fail without an alarm.
 	passesUntilStale = 3
+	// passesPerLease lets two passes of permissions fail before the alert at half the lease.
+	passesPerLease = 6
 )
 
 type syncFlags struct {
@@ -42,6 +45,10 @@ type syncFlags struct {
 	// orgs has the URLs that were given for each kind of host.
 	orgs          map[forge.Kind]*[]string
 	hostTokenFile string
+	appID         int64
+	appKeyFile    string
+	permissions   bool
+	linkProvider  string
 }
 
 func syncCommand() *cobra.Command {
@@ -55,23 +62,34 @@ A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
 each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
 --github, --gitlab and --gitea take all of an organisation's repositories, and follow
 new, renamed and deleted ones, with their visibility, stars, forks and archiving.
+A host's bare URL covers all its owners. --permissions also copies who may read what.
 
 A repository that leaves its file, folder or organisation is deleted from the index,
 or emptied if it has settings to keep. One whose remote is down, or refuses the
 credentials, stays as it is. A name that came from another source is refused, unless --repo gives it.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync --github https://github.com/acme --host-token-file token
+  spur sync --gitea https://git.example.com --host-token-file token --permissions
   spur sync /srv/git
   spur sync --webhook-listen 127.0.0.1:7080 --webhook-secret-file secret urls.txt`,
 		Args: cobra.ArbitraryArgs,
 	}
 	flags := cmd.Flags()
 	s.orgs = map[forge.Kind]*[]string{
-		forge.GitHub: flags.StringArray("github", nil, "mirror the GitHub organisation at this `URL`; may be repeated"),
-		forge.GitLab: flags.StringArray("gitlab", nil, "mirror the GitLab group at this `URL`, with its subgroups; may be repeated"),
-		forge.Gitea:  flags.StringArray("gitea", nil, "mirror the Gitea organisation at this `URL`; may be repeated"),
+		forge.GitHub: flags.StringArray("github", nil, "mirror the GitHub organisation at this `URL`, or with the host's, all of the token's or App's; may be repeated"),
+		forge.GitLab: flags.StringArray("gitlab", nil, "mirror the GitLab group at this `URL`, with its subgroups, or the whole host; may be repeated"),
+		forge.Gitea:  flags.StringArray("gitea", nil, "mirror the Gitea organisation at this `URL`, or the whole host; may be repeated"),
 	}
 	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token that can read the organisations' repositories")
+	flags.Int64Var(&s.appID, "github-app-id", 0, "read GitHub as the App with this `ID`, in place of a token")
+	flags.StringVar(&s.appKeyFile, "github-app-key-file", "", "the `FILE` with that App's private key")
+	// It gives each person what the host does, with no work for the admin. It is off because it needs a token that sees everything, and takes over the
+	// roster. Turn it on wherever users sign in. There is no gain to measure. See journal/copying-permissions.md.
+	flags.BoolVar(&s.permissions, "permissions", false, "copy the host's accounts, and who may read each repository")
+	flags.DurationVar(&s.config.Permissions.Every, "permissions-every", api.DefaultPermissionsTTL/passesPerLease,
+		"how often to copy them; by default at most a sixth of --permissions-ttl")
+	flags.DurationVar(&s.config.Permissions.TTL, "permissions-ttl", api.DefaultPermissionsTTL, "how long the host's users may go on reading if copying stops")
+	flags.StringVar(&s.linkProvider, "link-provider", "", "if users sign in with OIDC, the host's `ID` for that provider")
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.DurationVar(&s.config.StaleAfter, "stale-after", api.DefaultStaleAfter,
 		"call a repository stale once it hasn't been checked for this long; by default at least 3 times --every")
@@ -89,7 +107,10 @@ credentials, stays as it is. A name that came from another source is refused, un
 	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab, Gitea and Bitbucket webhooks at this `ADDRESS`")
 	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
+	cmd.MarkFlagsRequiredTogether("github-app-id", "github-app-key-file")
+	cmd.MarkFlagsMutuallyExclusive("github-app-id", "host-token-file")
 	cmd.MarkFlagsMutuallyExclusive("once", "every")
+	cmd.MarkFlagsMutuallyExclusive("once", "permissions-every")
 	cmd.MarkFlagsMutuallyExclusive("once", "webhook-listen")
 	return calling(cmd, s.run)
 }
@@ -124,6 +145,9 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 	}
 	s.config.Client, s.config.Sources, s.config.Wait = c, sources, s.once
 	s.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	if err := s.openPermissions(cmd.Flags()); err != nil {
+		return err
+	}
 	m, err := mirror.Open(cmd.Context(), s.config)
 	if err != nil {
 		return err
@@ -143,11 +167,37 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 	return nil
 }
 
+func (s *syncFlags) openPermissions(flags *pflag.FlagSet) (err error) {
+	p := &s.config.Permissions
+	switch {
+	case !s.permissions && slices.ContainsFunc([]string{"permissions-every", "permissions-ttl", "link-provider"}, flags.Changed):
+		return errors.New("--permissions-every, --permissions-ttl and --link-provider need --permissions")
+	case !s.permissions:
+		return nil
+	case p.TTL < api.MinPermissionsTTL || p.TTL > api.MaxPermissionsTTL || p.Every <= 0:
+		return fmt.Errorf("--permissions-ttl must be from %s to %s, and --permissions-every above 0", api.MinPermissionsTTL, api.MaxPermissionsTTL)
+	case !flags.Changed("permissions-every"):
+		p.Every = min(p.Every, p.TTL/passesPerLease)
+	case p.Every > p.TTL/2:
+		s.config.Log.Warn("--permissions-every is over half of --permissions-ttl, so the lease may end between passes, and lock everyone out")
+	}
+	p.Host, err = forge.NewHost(s.config.Orgs, s.linkProvider)
+	return err
+}
+
+func (s *syncFlags) openAccount() (*forge.Account, error) {
+	if s.appKeyFile != "" {
+		return forge.NewAppAccount(s.appID, s.appKeyFile)
+	}
+	return forge.NewAccount(s.hostTokenFile)
+}
+
 func (s *syncFlags) openOrgs() error {
-	account, err := forge.NewAccount(s.hostTokenFile)
+	account, err := s.openAccount()
 	if err != nil {
 		return err
 	}
+	hasSecret := s.hostTokenFile != "" || s.appKeyFile != ""
 	for _, kind := range slices.Sorted(maps.Keys(s.orgs)) {
 		for _, address := range *s.orgs[kind] {
 			org, err := forge.Open(kind, address, account)
@@ -156,13 +206,13 @@ func (s *syncFlags) openOrgs() error {
 			}
 			s.config.Orgs = append(s.config.Orgs, org)
 			first := s.config.Orgs[0]
-			if s.hostTokenFile != "" && org.Site() != first.Site() {
+			if hasSecret && org.Site() != first.Site() {
 				return fmt.Errorf("one token would go to both %s and %s; run a 'spur sync' for each host", first.Site(), org.Site())
 			}
 		}
 	}
-	if s.hostTokenFile != "" && len(s.config.Orgs) == 0 {
-		return errors.New("--host-token-file is for --github, --gitlab and --gitea; other sources use git's own credentials")
+	if hasSecret && len(s.config.Orgs) == 0 {
+		return errors.New("--host-token-file is for --github, --gitlab and --gitea, and an App for --github; other sources use git's own credentials")
 	}
 	return nil
 }

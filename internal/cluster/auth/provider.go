@@ -77,7 +77,7 @@ func (cfg ProviderConfig) IsIssuer(issuer string) bool {
 // UserPrefix comes before the provider's id of a user, in Spur's name for them.
 func (cfg ProviderConfig) UserPrefix() string {
 	if cfg.Kind == OIDC {
-		return api.HostUserPrefix + "oidc:"
+		return api.LinkedUserPrefix
 	}
 	return api.HostUserPrefix
 }

@@ -7,24 +7,35 @@ import (
 	"github.com/spur-search/spur/internal/base/secret"
 )
 
-// Account is who asks the hosts: a token, or nobody. Its organisations share its rate limits. It is safe for concurrent use.
+// Account is who asks the hosts: a token, a GitHub App, or nobody. Its organisations share its rate limits. It is safe for concurrent use.
 type Account struct {
 	file string
 	// token reads the file each time, since some tokens last only an hour.
-	token  func() string
-	limits Limits
+	token func() string
+	// app takes the place of token, and its key that of file.
+	app     *app
+	limits  Limits
+	network http.RoundTripper
 }
+
+func newAccount(file string, token func() string) *Account {
+	network := http.DefaultTransport.(*http.Transport).Clone()
+	network.MaxIdleConnsPerHost = 2 * requestsAtOnce
+	return &Account{file: file, token: token, network: network}
+}
+
+func (a *Account) isAnonymous() bool { return a.file == "" }
 
 // NewAccount returns the account of the token in a file, or with "", an anonymous one.
 func NewAccount(tokenFile string) (*Account, error) {
 	if tokenFile == "" {
-		return &Account{token: func() string { return "" }}, nil
+		return newAccount("", func() string { return "" }), nil
 	}
 	token, err := secret.FollowToken(tokenFile)
 	if err != nil {
 		return nil, fmt.Errorf("%w; --host-token-file needs an access token that the code host has made", err)
 	}
-	return &Account{file: tokenFile, token: token}, nil
+	return newAccount(tokenFile, token), nil
 }
 
 var neededScopes = map[Kind]string{
@@ -38,6 +49,10 @@ func (a *Account) remedy(kind Kind, status int) string {
 	switch {
 	case status >= http.StatusInternalServerError:
 		return "the host or its proxy is failing"
+	case a.app != nil && status == http.StatusUnauthorized:
+		return "check --github-app-id, the key in " + a.file + " and this machine's clock"
+	case a.app != nil && (status == http.StatusNotFound || status == http.StatusForbidden):
+		return "check the address, and that the App's installation has " + neededScopes[kind]
 	case status == http.StatusNotFound && a.file == "":
 		return "check the address, or give a token with --host-token-file if it is private"
 	case status == http.StatusNotFound:

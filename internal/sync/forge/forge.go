@@ -1,4 +1,4 @@
-// Package forge asks GitHub, GitLab and Gitea which repositories an organisation has, and any git host whether one is open to all.
+// Package forge asks GitHub, GitLab and Gitea which repositories an organisation has and who may read them, and any git host whether one is open to all.
 //
 // A listing is whole or it is an error. The token goes only to the host that the user named: the
 // hosts' clients never see it, and a repository's URL is built from that host's address, not read from its answer.
@@ -8,10 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Kind is the software that a host runs.
@@ -29,6 +29,8 @@ const (
 	pageSize = 100
 	// maxPages ends a listing that would never end.
 	maxPages = 10_000
+	// everyOwner ends the URL of a whole host that is served under a path, which would otherwise be an organisation's.
+	everyOwner = "*"
 )
 
 // Repo is what a host says about a repository.
@@ -48,40 +50,38 @@ type Repo struct {
 
 // hostAPI is what differs between the kinds of host.
 type hostAPI interface {
-	// page returns one page of an organisation's repositories, and the number of the next, or 0.
-	page(ctx context.Context, org string, number int) (repos []Repo, next int, err error)
+	list(ctx context.Context) ([]Repo, error)
 	get(ctx context.Context, path string) (Repo, error)
 }
 
-// Org is an organisation, or a GitLab group with its subgroups. It is safe for concurrent use.
+// Org is an organisation, a GitLab group with its subgroups, or every owner of a host. It is safe for concurrent use.
 type Org struct {
 	Kind Kind
 	// root is the host's address, with no slash at its end.
-	root    url.URL
+	root url.URL
+	// name is empty for the whole host.
 	name    string
 	account *Account
 	api     hostAPI
 }
 
-// Open reads the URL of an organisation's web page. It sends no request.
+// Open reads the URL of an organisation's web page, or of the host. It sends no request.
 func Open(kind Kind, address string, account *Account) (*Org, error) {
 	root, name, err := splitAddress(kind, address)
 	if err != nil {
 		return nil, err
 	}
 	o := &Org{Kind: kind, root: root, name: name, account: account}
-	endpoint := root
-	if kind == GitHub {
-		endpoint = gitHubEndpoint(root)
+	if account != nil && account.app != nil && kind != GitHub {
+		return nil, errors.New("a GitHub App is only for --github")
 	}
-	client := &http.Client{Transport: &transport{scheme: endpoint.Scheme, host: endpoint.Host, account: account}}
 	switch kind {
 	case GitHub:
-		o.api, err = newGitHub(endpoint.String(), client)
+		o.api = gitHubAPI{o}
 	case GitLab:
-		o.api, err = newGitLab(endpoint.String(), client, account.file == "")
+		o.api, err = newGitLab(o)
 	case Gitea:
-		o.api = giteaAPI{endpoint: endpoint.String(), client: client}
+		o.api = giteaAPI{o}
 	default:
 		err = fmt.Errorf("%q is not a kind of host", kind)
 	}
@@ -90,7 +90,7 @@ func Open(kind Kind, address string, account *Account) (*Org, error) {
 
 // splitAddress doesn't repeat the address in an error, since it may hold a password.
 func splitAddress(kind Kind, address string) (root url.URL, name string, err error) {
-	invalid := fmt.Errorf("--%s takes the URL of an organisation's page, such as https://HOST/acme", kind)
+	invalid := fmt.Errorf("--%s takes the URL of an organisation's page, such as https://HOST/acme, or of the whole host", kind)
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || (u.Scheme != "https" && u.Scheme != "http") || u.RawQuery != "" || u.Fragment != "" {
 		return root, "", invalid
@@ -99,12 +99,17 @@ func splitAddress(kind Kind, address string) (root url.URL, name string, err err
 		return root, "", errors.New("an organisation's URL can't hold a login; put the token in --host-token-file")
 	}
 	parts := strings.FieldsFunc(u.Path, func(c rune) bool { return c == '/' })
-	if len(parts) == 0 || (kind == GitHub && len(parts) > 1) {
+	if len(parts) == 0 {
+		parts = []string{everyOwner}
+	}
+	if kind == GitHub && len(parts) > 1 {
 		return root, "", invalid
 	}
 	// A host may be served under a path. GitLab's groups nest, so only "groups" can mark where that ends.
 	prefix, org := parts[:len(parts)-1], parts[len(parts)-1:]
-	if kind == GitLab {
+	if org[0] == everyOwner {
+		org = nil
+	} else if kind == GitLab {
 		mark := slices.Index(prefix, "groups")
 		prefix, org = parts[:max(mark, 0)], parts[mark+1:]
 	}
@@ -116,10 +121,12 @@ func splitAddress(kind Kind, address string) (root url.URL, name string, err err
 }
 
 // String is the organisation's URL.
-func (o *Org) String() string { return o.PageURL(o.name) }
+func (o *Org) String() string { return strings.TrimSuffix(o.PageURL(o.name), "/") }
 
-// Path is the organisation's on its host, which begins that of each of its repositories.
-func (o *Org) Path() string { return o.name }
+func (o *Org) isWholeHost() bool { return o.name == "" }
+
+// Folder begins the path of each of its repositories. It is empty, or ends with a slash.
+func (o *Org) Folder() string { return strings.TrimPrefix(o.name+"/", "/") }
 
 // Site is the scheme, host and port to which the token is sent.
 func (o *Org) Site() string { return o.root.Scheme + "://" + o.root.Host }
@@ -131,37 +138,52 @@ func (o *Org) PageURL(path string) string {
 	return page.String()
 }
 
-// Login is what git gives the host, or nil if there is no token.
-func (o *Org) Login() *url.Userinfo {
-	token := o.account.token()
+// Login is what git gives the host for a repository's path, or nil if there is no token.
+func (o *Org) Login(ctx context.Context, path string) (*url.Userinfo, error) {
+	owner, _, _ := strings.Cut(path, "/")
+	token, err := o.token(ctx, owner)
 	switch {
 	case token == "":
-		return nil
+		return nil, err
 	case o.Kind == GitHub:
-		return url.UserPassword("x-access-token", token)
+		return url.UserPassword("x-access-token", token), nil
 	}
-	return url.UserPassword("oauth2", token)
+	return url.UserPassword("oauth2", token), nil
+}
+
+// ListingTime is how much of the host's rate limit a listing of so many repositories uses up. It matters only on GitHub's cloud.
+func (o *Org) ListingTime(repos int) time.Duration {
+	if !isGitHubCloud(o.root) {
+		return 0
+	}
+	return time.Duration(repos/pageSize) * requestTimes[o.Kind]
 }
 
 // List returns every repository that the token can see. One may be missed
 // if another is deleted between two pages, so an absence needs a second listing.
 func (o *Org) List(ctx context.Context) ([]Repo, error) {
-	var all []Repo
-	number := 1
-	for {
-		repos, next, err := o.api.page(ctx, o.name, number)
-		if err != nil {
-			return nil, o.failure("list "+o.String(), err)
-		}
-		if slices.ContainsFunc(repos, func(r Repo) bool { return r.ID == 0 || !strings.Contains(r.Path, "/") }) {
-			return nil, fmt.Errorf("%s lists a repository with no id or name; is it a %s host?", o, o.Kind)
-		}
+	repos, err := o.api.list(ctx)
+	if err != nil {
+		return nil, o.failure("list "+o.String(), err)
+	}
+	if slices.ContainsFunc(repos, func(r Repo) bool { return r.ID == 0 || !strings.Contains(r.Path, "/") }) {
+		return nil, fmt.Errorf("%s lists a repository with no id or name; is it a %s host?", o, o.Kind)
+	}
+	return repos, nil
+}
+
+var errEndlessPages = errors.New("its pages don't come to an end")
+
+// allPages joins a listing's pages. page also returns the number of the next, or 0.
+func allPages(page func(number int) (repos []Repo, next int, err error)) (all []Repo, _ error) {
+	for number := 1; ; {
+		repos, next, err := page(number)
 		all = append(all, repos...)
-		if next == 0 {
-			return all, nil
+		if err != nil || next == 0 {
+			return all, err
 		}
 		if next <= number || next > maxPages {
-			return nil, fmt.Errorf("the pages of %s don't come to an end", o)
+			return nil, errEndlessPages
 		}
 		number = next
 	}

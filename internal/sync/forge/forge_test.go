@@ -98,7 +98,9 @@ func TestANewTokenIsUsedWithoutARestart(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 		_, err = org.List(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, "oauth2:new", org.Login().String())
+		login, err := org.Login(t.Context(), "acme/r1")
+		require.NoError(t, err)
+		require.Equal(t, "oauth2:new", login.String())
 	}
 }
 

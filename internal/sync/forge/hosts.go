@@ -2,8 +2,9 @@ package forge
 
 import (
 	"context"
-	"net/http"
+	"errors"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,27 +16,59 @@ import (
 
 // Each client's own handling of rate limits is off, since transport does that for all of them.
 
-type gitHubAPI struct{ client *github.Client }
+type gitHubAPI struct{ *Org }
 
-// gitHubEndpoint is on a host of its own for GitHub's cloud, and under a path for Enterprise Server.
-func gitHubEndpoint(root url.URL) url.URL {
-	if root.Host == "github.com" || strings.HasSuffix(root.Host, ".ghe.com") {
-		return url.URL{Scheme: "https", Host: "api." + root.Host, Path: "/"}
-	}
-	root.Path = "/api/v3/"
-	return root
+// clientFor makes a client for one organisation, since an App has a token for each.
+func (a gitHubAPI) clientFor(owner string) (*github.Client, error) {
+	api := a.rest(owner, nil)
+	return github.NewClient(github.WithHTTPClient(api.client), github.WithURLs(&api.base, &api.base), github.WithDisableRateLimitCheck())
 }
 
-func newGitHub(endpoint string, client *http.Client) (hostAPI, error) {
-	c, err := github.NewClient(github.WithHTTPClient(client), github.WithURLs(&endpoint, &endpoint), github.WithDisableRateLimitCheck())
-	return gitHubAPI{c}, err
+// gitHubOwners returns the organisation. For the whole host, it returns those that have the token's user as a member, or have installed the App.
+func (o *Org) gitHubOwners(ctx context.Context) (owners []string, err error) {
+	switch {
+	case !o.isWholeHost():
+		return []string{o.name}, nil
+	case o.account.app != nil:
+		owners, err = o.listInstalled(ctx)
+	default:
+		var orgs []struct{ Login string }
+		orgs, err = list[struct{ Login string }](ctx, o.rest("", nil), "user/orgs")
+		for _, org := range orgs {
+			owners = append(owners, org.Login)
+		}
+	}
+	if err == nil && len(owners) == 0 {
+		err = errors.New("the token or the App belongs to no organisation; give each organisation's URL")
+	}
+	slices.Sort(owners)
+	return owners, err
+}
+
+func (a gitHubAPI) list(ctx context.Context) (all []Repo, _ error) {
+	owners, err := a.gitHubOwners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, owner := range owners {
+		repos, err := allPages(func(number int) ([]Repo, int, error) { return a.page(ctx, owner, number) })
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, repos...)
+	}
+	return all, nil
 }
 
 func (a gitHubAPI) page(ctx context.Context, org string, number int) (repos []Repo, next int, err error) {
+	client, err := a.clientFor(org)
+	if err != nil {
+		return nil, 0, err
+	}
 	// Oldest first, so that a new repository doesn't shift the pages.
 	options := &github.RepositoryListByOrgOptions{Type: "all", Sort: "created", Direction: "asc"}
 	options.Page, options.PerPage = number, pageSize
-	listed, response, err := a.client.Repositories.ListByOrg(ctx, org, options)
+	listed, response, err := client.Repositories.ListByOrg(ctx, org, options)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -47,7 +80,11 @@ func (a gitHubAPI) page(ctx context.Context, org string, number int) (repos []Re
 
 func (a gitHubAPI) get(ctx context.Context, path string) (Repo, error) {
 	owner, name, _ := strings.Cut(path, "/")
-	r, _, err := a.client.Repositories.Get(ctx, owner, name)
+	client, err := a.clientFor(owner)
+	if err != nil {
+		return Repo{}, err
+	}
+	r, _, err := client.Repositories.Get(ctx, owner, name)
 	return fromGitHub(r), err
 }
 
@@ -63,30 +100,61 @@ func fromGitHub(r *github.Repository) Repo {
 }
 
 type gitLabAPI struct {
-	client    *gitlab.Client
-	anonymous bool
+	*Org
+	client *gitlab.Client
 }
 
-func newGitLab(endpoint string, client *http.Client, anonymous bool) (hostAPI, error) {
-	c, err := gitlab.NewAuthSourceClient(gitlab.Unauthenticated{}, gitlab.WithBaseURL(endpoint), gitlab.WithHTTPClient(client),
+func newGitLab(o *Org) (hostAPI, error) {
+	c, err := gitlab.NewAuthSourceClient(gitlab.Unauthenticated{}, gitlab.WithBaseURL(o.root.String()), gitlab.WithHTTPClient(o.rest("", nil).client),
 		gitlab.WithCustomRetryMax(0), gitlab.WithCustomLimiter(rate.NewLimiter(rate.Inf, 0)))
-	return gitLabAPI{c, anonymous}, err
+	return gitLabAPI{o, c}, err
 }
 
-func (a gitLabAPI) page(ctx context.Context, group string, number int) (repos []Repo, next int, err error) {
+// gitLabKeyset pages by id. GitLab refuses numbered pages past 50,000 projects or users.
+const gitLabKeyset = "pagination=keyset&order_by=id&sort=asc"
+
+// gitLabProjectsPath lists the projects of a group, or with "", all.
+func gitLabProjectsPath(group string) string {
+	if group == "" {
+		return "projects?" + gitLabKeyset
+	}
+	return "groups/" + url.PathEscape(group) + "/projects?include_subgroups=true&with_shared=false&order_by=id&sort=asc"
+}
+
+func (a gitLabAPI) list(ctx context.Context) ([]Repo, error) {
+	if !a.isWholeHost() {
+		return allPages(func(number int) ([]Repo, int, error) { return a.page(ctx, number) })
+	}
+	// Any other token would be shown every public project, which on GitLab.com is millions.
+	self, _, err := a.client.Users.CurrentUser(gitlab.WithContext(ctx))
+	if err != nil {
+		return nil, err
+	}
+	if !self.IsAdmin {
+		return nil, errors.New("only an admin's token lists a whole GitLab; give each group's URL")
+	}
+	listed, err := list[*gitlab.Project](ctx, a.rest("", nil), gitLabProjectsPath(""))
+	return a.withCode(listed), err
+}
+
+func (a gitLabAPI) page(ctx context.Context, number int) (repos []Repo, next int, err error) {
 	options := &gitlab.ListGroupProjectsOptions{IncludeSubGroups: new(true), WithShared: new(false), OrderBy: new("id"), Sort: new("asc")}
 	options.Page, options.PerPage = int64(number), pageSize
-	listed, response, err := a.client.Groups.ListGroupProjects(group, options, gitlab.WithContext(ctx))
+	listed, response, err := a.client.Groups.ListGroupProjects(a.name, options, gitlab.WithContext(ctx))
 	if err != nil {
 		return nil, 0, err
 	}
+	return a.withCode(listed), int(response.NextPage), nil
+}
+
+func (a gitLabAPI) withCode(listed []*gitlab.Project) (repos []Repo) {
 	for _, p := range listed {
 		hasNoCode := p != nil && (p.MarkedForDeletionOn != nil || p.RepositoryAccessLevel == gitlab.DisabledAccessControl)
 		if !hasNoCode {
 			repos = append(repos, a.repo(p))
 		}
 	}
-	return repos, int(response.NextPage), nil
+	return repos
 }
 
 func (a gitLabAPI) get(ctx context.Context, path string) (Repo, error) {
@@ -99,7 +167,7 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 		return Repo{}
 	}
 	// Without a token GitLab shows only public projects, and older releases leave out their visibility.
-	isVisible := p.Visibility == gitlab.PublicVisibility || (a.anonymous && p.Visibility == "")
+	isVisible := p.Visibility == gitlab.PublicVisibility || (a.account.isAnonymous() && p.Visibility == "")
 	// A public project can keep its code to its members.
 	public := isVisible && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
 	return Repo{
@@ -108,38 +176,32 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	}
 }
 
-type giteaAPI struct {
-	endpoint string
-	client   *http.Client
+type giteaAPI struct{ *Org }
+
+// giteaReposPath lists the repositories of an organisation, or with "", of every owner.
+func giteaReposPath(org string) string {
+	if org == "" {
+		return "repos/search?sort=id&order=asc"
+	}
+	return "orgs/" + url.PathEscape(org) + "/repos"
 }
 
-// with makes a client for one call, since Gitea's holds its context.
-func (a giteaAPI) with(ctx context.Context) (*gitea.Client, error) {
-	return gitea.NewClient(a.endpoint, gitea.SetHTTPClient(a.client), gitea.SetContext(ctx), gitea.SetGiteaVersion(""))
-}
-
-func (a giteaAPI) page(ctx context.Context, org string, number int) (repos []Repo, next int, err error) {
-	client, err := a.with(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	listed, response, err := client.ListOrgRepos(org, gitea.ListOrgReposOptions{ListOptions: gitea.ListOptions{Page: number, PageSize: pageSize}})
-	if err != nil {
-		return nil, 0, err
-	}
+func (a giteaAPI) list(ctx context.Context) (repos []Repo, _ error) {
+	listed, err := list[struct {
+		gitea.Repository
+		// HasCode is nil before Gitea 1.25.
+		HasCode *bool `json:"has_code"`
+	}](ctx, a.rest("", nil), giteaReposPath(a.name))
 	for _, r := range listed {
-		repos = append(repos, fromGitea(r))
+		if r.HasCode == nil || *r.HasCode {
+			repos = append(repos, fromGitea(&r.Repository))
+		}
 	}
-	return repos, response.NextPage, nil
+	return repos, err
 }
 
 func (a giteaAPI) get(ctx context.Context, path string) (Repo, error) {
-	client, err := a.with(ctx)
-	if err != nil {
-		return Repo{}, err
-	}
-	owner, name, _ := strings.Cut(path, "/")
-	r, _, err := client.GetRepo(owner, name)
+	r, _, err := get[*gitea.Repository](ctx, a.rest("", nil), "repos/"+path)
 	return fromGitea(r), err
 }
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -38,11 +40,19 @@ func (r *Refusal) Error() string {
 	return text
 }
 
-// transport sends GET requests for JSON to one host, with the account's token. It keeps to the host's
+var errKeepsLimiting = errors.New("its rate limit")
+
+// transport sends requests for JSON that change nothing to one host, with a token. It keeps to the host's
 // rate limit, and repeats a request that may have failed only in passing.
 type transport struct {
 	scheme, host string
 	account      *Account
+	token        func(context.Context) (string, error)
+	// limit names the rate limit that its requests count against.
+	limit   string
+	isGraph bool
+	// sent counts them, unless it is nil.
+	sent *atomic.Int64
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -56,23 +66,29 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (t *transport) try(request *http.Request) (*http.Response, error) {
-	if err := t.account.limits.Await(request.Context(), t.host); err != nil {
+	if err := t.account.limits.Await(request.Context(), t.limit); err != nil {
 		return nil, backoff.Permanent(err)
 	}
-	token := t.account.token()
-	response, body, err := send(request, token)
+	token, err := t.token(request.Context())
+	if err != nil {
+		return nil, backoff.Permanent(err)
+	}
+	response, body, err := t.send(request, token)
 	if err != nil {
 		return nil, err
 	}
 	status := response.StatusCode
+	if t.isGraph && isGraphLimit(body) {
+		status = http.StatusTooManyRequests
+	}
 	switch {
 	case status/100 == 2 && !json.Valid(body):
 		// GitHub's client would read an empty answer as a last page with nothing on it.
 		return nil, fmt.Errorf("%s answered with nothing that is JSON; check the address, and the kind of host", t.host)
 	case status < http.StatusBadRequest:
 		return response, nil
-	case t.account.limits.Note(t.host, status, response.Header, body):
-		return nil, fmt.Errorf("%s keeps answering %d for its rate limit; give a token, or a longer --every", t.host, status)
+	case t.account.limits.Note(t.limit, status, response.Header, body):
+		return nil, fmt.Errorf("%s keeps answering %d for %w; give a token, or a longer --every", t.host, response.StatusCode, errKeepsLimiting)
 	}
 	refusal := &Refusal{Status: status, Header: response.Header, host: t.host, said: messageOf(body, token)}
 	if status < http.StatusInternalServerError && status != http.StatusRequestTimeout {
@@ -82,14 +98,23 @@ func (t *transport) try(request *http.Request) (*http.Response, error) {
 }
 
 // send reads the whole answer, so that the timeout covers it.
-func send(request *http.Request, token string) (*http.Response, []byte, error) {
+func (t *transport) send(request *http.Request, token string) (_ *http.Response, _ []byte, err error) {
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	request = request.Clone(ctx)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	// An earlier try has read the body.
+	if request.GetBody != nil {
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, nil, err
+		}
+	}
+	if t.sent != nil {
+		t.sent.Add(1)
+	}
+	response, err := t.account.network.RoundTrip(request)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -29,6 +29,10 @@ type facts struct {
 	// syncs are the ids of the mirror's sources.
 	syncs []string
 
+	// copiesReaders is --permissions. rights is the host's word on readers, which only revoking and granting have.
+	copiesReaders bool
+	rights        *rights
+
 	known state
 	// repo is the server's repository of that name, or nil.
 	repo *api.Repo
@@ -121,6 +125,8 @@ type (
 		public bool
 		notes  api.Notes
 	}
+	// setReaders replaces its readers.
+	setReaders struct{ readers []string }
 	// empty removes its files, and keeps its settings.
 	empty struct{}
 	// remove deletes it. The server remembers that, so --public doesn't apply to its return.
@@ -155,6 +161,10 @@ var (
 	// holding is for one that seems to have left, together with too many others. watching is for one whose source can't be read.
 	holding  = []rule{skipWithdrawn, hideUnlisted, followGates, tryFormerURL}
 	watching = []rule{skipWithdrawn, followGates, tryFormerURL}
+
+	// revoking and granting are the two halves of a pass of permissions.
+	revoking = []rule{dropReaders}
+	granting = []rule{addReaders}
 )
 
 // decide returns the state to save, and then the action to perform.

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -146,6 +148,19 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 		e.noteSetAside(cmp.Or(e.id, p.GroupID.String()))
 	}
 	return e, nil
+}
+
+// The events that may change who can read: GitHub's and Gitea's by their kind, and GitLab's by the start of their name.
+var (
+	accessEvents = []string{"member", "membership", "organization", "team", "team_add", "repository", "public", "installation", "installation_repositories"}
+	gitLabAccess = regexp.MustCompile(`^(user|project|group|subgroup)_`)
+)
+
+// mayChangeAccess reports an event that is worth a pass of permissions. What it says of them is never used.
+func mayChangeAccess(header http.Header, body []byte) bool {
+	var p payload
+	_ = json.Unmarshal(body, &p) // parseEvent has judged it.
+	return slices.Contains(accessEvents, cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))) || gitLabAccess.MatchString(p.EventName)
 }
 
 func (p *payload) oldPath() string {

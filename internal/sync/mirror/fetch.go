@@ -39,9 +39,15 @@ type clone struct {
 	folder string
 }
 
-func (t target) clone() clone {
+// clone is for what follows a fetch, which has reported any failure to get a login. Without one, the remote refuses what needs it.
+func (t target) clone(ctx context.Context) clone {
+	c, _ := t.cloneWithLogin(ctx)
+	return c
+}
+
+func (t target) cloneWithLogin(ctx context.Context) (_ clone, err error) {
 	if t.listed != nil {
-		t.remote.login = t.listed.org.Login()
+		t.remote.login, err = t.listed.org.Login(ctx, t.listed.Path)
 	}
 	config, env := t.remote.credentials()
 	return clone{url: t.remote.url, folder: t.remote.folder, Repo: git.Repo{
@@ -49,7 +55,7 @@ func (t target) clone() clone {
 		Protocols: "http:https:ssh:git:file",
 		Config:    append(config, "http.lowSpeedLimit=1", "http.lowSpeedTime=60", "gc.autoDetach=false", "gc.pruneExpire=now"),
 		Env:       env,
-	}}
+	}}, err
 }
 
 // update makes the clone's branch the remote's default one, and returns its commit. If the remote

@@ -9,6 +9,8 @@
 // if this mirror pushed it, and then it left its list, folder or organisation, or if its host
 // said in a signed webhook that it was deleted. The mirror makes nothing public that has been
 // private, or that can't be fetched without a login. Credentials in URLs reach only the git processes that need them.
+//
+// It can also copy who may read what from a code host, in passes of their own: see rights and copying.
 package mirror
 
 import (
@@ -27,6 +29,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -49,8 +52,9 @@ type Config struct {
 	// MaxDelete is the most repositories that may leave one source at once. If more do, they all stay.
 	MaxDelete int
 	// StaleAfter is how long a repository may go unchecked before the server calls it stale. Zero means api.DefaultStaleAfter.
-	StaleAfter time.Duration
-	Log        *slog.Logger
+	StaleAfter  time.Duration
+	Permissions Permissions
+	Log         *slog.Logger
 }
 
 // Mirror is safe for concurrent use, but passes must not overlap.
@@ -70,6 +74,9 @@ type Mirror struct {
 	failures     atomic.Int64
 	// passSoon holds a webhook's request for a pass before the next is due.
 	passSoon chan struct{}
+	// copySoon does the same for a pass of permissions, and hasRenewed says that the last of those renewed the lease.
+	copySoon   chan struct{}
+	hasRenewed atomic.Bool
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.
@@ -78,7 +85,8 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, passSoon: make(chan struct{}, 1)}
+	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}}
+	m.passSoon, m.copySoon = make(chan struct{}, 1), make(chan struct{}, 1)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(m.jobs.ctx, arg, config)
@@ -148,9 +156,17 @@ func (m *Mirror) Close() {
 // Once makes one pass, and waits for it. Each failure is logged; the error counts them.
 func (m *Mirror) Once() error {
 	before := m.failures.Load()
+	copiesPermissions := m.config.Permissions.Host != nil
+	if copiesPermissions {
+		_ = m.copyPermissions(m.jobs.ctx) // It counts its failure.
+	}
 	m.pass()
 	if err := m.jobs.wait(); err != nil {
 		return err
+	}
+	// Removals have gone ahead of the new commits. New repositories get their readers now.
+	if copiesPermissions && len(m.copySoon) > 0 {
+		_ = m.copyPermissions(m.jobs.ctx)
 	}
 	if err := m.report(m.jobs.ctx); err != nil {
 		m.fail("the server can't be told how fresh its mirrors are", err)
@@ -165,11 +181,17 @@ func (m *Mirror) Once() error {
 func (m *Mirror) Run(every time.Duration) {
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reporter.Go(func() { m.keepReporting(m.jobs.ctx, every) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { m.keepReporting(m.jobs.ctx, every) })
+	if m.config.Permissions.Host != nil {
+		beside.Go(func() { m.keepCopying(m.jobs.ctx) })
+	}
 	for {
+		began := time.Now()
+		m.watchLease(m.jobs.ctx)
 		m.pass()
+		wait.Sleep(m.jobs.ctx, m.listingTime()-time.Since(began))
 		select {
 		case <-ticks.C:
 		case <-m.passSoon:
@@ -177,6 +199,16 @@ func (m *Mirror) Run(every time.Duration) {
 			return
 		}
 	}
+}
+
+// listingTime is how far apart passes must be, for their listings to leave some of the host's rate limit for all else.
+func (m *Mirror) listingTime() (total time.Duration) {
+	for _, s := range m.sources {
+		if s.org != nil {
+			total += s.org.ListingTime(len(s.targets))
+		}
+	}
+	return total
 }
 
 // listSoon brings the next pass forward, if there is an organisation to list.
@@ -194,15 +226,18 @@ func (m *Mirror) listSoon() {
 func (m *Mirror) fail(consequence string, err error) {
 	if m.jobs.ctx.Err() == nil {
 		m.failures.Add(1)
-		m.config.Log.Error(consequence, "error", err)
+		withError(m.config.Log, err).Error(consequence)
 	}
 }
 
 func (m *Mirror) failed(j job, err error) {
 	m.failures.Add(1)
-	log := m.config.Log.With("repo", j.name, "from", j.origin, "error", err)
+	withError(m.config.Log.With("repo", j.name, "from", j.origin), err).Warn("not in step; the index keeps what it has")
+}
+
+func withError(log *slog.Logger, err error) *slog.Logger {
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Hint != "" {
-		log = log.With("hint", refusal.Hint)
+		return log.With("error", err, "hint", refusal.Hint)
 	}
-	log.Warn("not in step; the index keeps what it has")
+	return log.With("error", err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,8 +46,23 @@ func (s *source) covers(place string) bool {
 	if s.org == nil {
 		return false
 	}
-	page, err := parseRemote(s.label)
-	return err == nil && strings.HasPrefix(strings.ToLower(place), strings.ToLower(page.key())+"/")
+	folder, _ := path.Split(s.anyRemote().key())
+	return folder != "" && strings.HasPrefix(strings.ToLower(place), strings.ToLower(folder))
+}
+
+// anyRemote is one that an organisation could have. Its own URL may have no path, and so be none.
+func (s *source) anyRemote() remote {
+	r, _ := parseRemote(s.org.PageURL(s.org.Folder() + "any")) // An odd name gives one that matches nothing.
+	return r
+}
+
+// placeOf returns the place of the repository whose page is at a URL, or "".
+func placeOf(pageURL string) string {
+	r, err := parseRemote(pageURL + ".git")
+	if err != nil {
+		return ""
+	}
+	return r.key()
 }
 
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {

@@ -42,7 +42,7 @@ func (s *step) stillHas(ctx context.Context, commit string) (bool, error) {
 	case s.target.path != "":
 		return s.local().Continues(ctx, s.fetched.head, commit), nil
 	}
-	return s.target.clone().remoteHas(ctx, commit)
+	return s.target.clone(ctx).remoteHas(ctx, commit)
 }
 
 // continues tells a push or a force-push from another repository, which has neither the last commit nor any before it.
@@ -66,7 +66,7 @@ func (s *step) ancestors(ctx context.Context, commits []string) ([]string, error
 	if err != nil || len(found) == len(commits) || s.target.path != "" || !s.local().IsShallow(ctx) {
 		return found, err
 	}
-	return s.target.clone().remoteAncestors(ctx, commits)
+	return s.target.clone(ctx).remoteAncestors(ctx, commits)
 }
 
 // ancestorAfter returns the record's Ancestor after a push. It stays for as long as it can, and so grows older.

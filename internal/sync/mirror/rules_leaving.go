@@ -82,9 +82,9 @@ func withdraw(f *facts) action {
 func (f *facts) hasOwnSettings() bool {
 	repo := f.repo
 	if f.target.from.org != nil {
-		return len(repo.Readers) > 0 // The rest came from its host.
+		return f.hasAdminsReaders() // The rest came from its host.
 	}
 	isPublicByChoice := repo.Public && (f.known.Remote.isClosed() || f.known.Host.isClosed())
 	hasOwnLinks := repo.WebURL != "" && !gitpush.IsGuess(repo.WebURL)
-	return len(repo.Readers) > 0 || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived
+	return f.hasAdminsReaders() || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived
 }

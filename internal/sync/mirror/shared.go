@@ -55,13 +55,11 @@ func (s *source) noteSSHFolders(listed []target) {
 	if s.sshFolders == nil {
 		s.sshFolders = map[string]bool{}
 	}
-	if page, err := parseRemote(s.label); err == nil {
-		s.sshFolders[sshKey(page.host, s.org.Path()+"/")] = true
-	}
+	s.sshFolders[sshKey(s.anyRemote().host, s.org.Folder())] = true
 	for _, t := range listed {
 		if ssh, err := parseRemote(t.listed.SSHURL); err == nil {
 			above := strings.TrimSuffix(ssh.path, t.listed.Path)
-			s.sshFolders[sshKey(ssh.host, above+s.org.Path()+"/")] = true
+			s.sshFolders[sshKey(ssh.host, above+s.org.Folder())] = true
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (m *Mirror) newStep(t target) *step {
 func (m *Mirror) factsOf(t target) facts {
 	return facts{
 		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs,
-		access: map[string]verdict{}, proofs: map[proof]bool{},
+		copiesReaders: m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
 	}
 }
 
@@ -104,7 +104,12 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 func (s *step) save(known state) error {
 	before := s.known
 	s.known = known
-	return s.target.record.swap(before, known)
+	err := s.target.record.swap(before, known)
+	// A repository gets its readers from the first survey after it has been fetched from its path.
+	if known.Origin.HostID != "" && (known.Origin.HostID != before.Origin.HostID || known.Origin.Place != before.Origin.Place) {
+		s.askForCopy()
+	}
+	return err
 }
 
 // locate finds the repository's name, and reads it. The admin may have renamed or deleted it since the pass began.
@@ -232,7 +237,11 @@ func (s *step) fetchRemote(ctx context.Context) fetched {
 	if err := s.limits.Await(ctx, t.remote.address()); err != nil {
 		return fetched{err: err}
 	}
-	theirs, head, err := t.clone().update(ctx)
+	remote, err := t.cloneWithLogin(ctx)
+	if err != nil {
+		return fetched{err: err}
+	}
+	theirs, head, err := remote.update(ctx)
 	if err != nil && t.listed != nil {
 		err = t.listed.org.Advise(err, answerIn(err).Status)
 	}
@@ -321,6 +330,9 @@ func (s *step) push(ctx context.Context, a push) error {
 	if err != nil {
 		return err
 	}
+	if s.repo == nil && s.known.Origin.HostID != "" {
+		s.askForCopy() // It has been deleted, and is back with no readers.
+	}
 	if t.takeOver {
 		t.from.mayTakeOver.Store(false)
 	}
@@ -330,7 +342,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		head, err := t.head(ctx)
 		s.isBehind = err == nil && !result.IsOf(head) // A remote that has just gone down is the next pass's business.
 		if t.path == "" {
-			t.clone().tidy(ctx)
+			t.clone(ctx).tidy(ctx)
 		}
 	}
 	return s.lookup(ctx)

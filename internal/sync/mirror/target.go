@@ -90,7 +90,7 @@ func (t target) head(ctx context.Context) (string, error) {
 		local, _ := git.Find(t.path) // If it is no repository now, Head fails.
 		return local.Head(ctx)
 	}
-	_, head, err := t.clone().remoteHead(ctx)
+	_, head, err := t.clone(ctx).remoteHead(ctx)
 	return head, err
 }
 
@@ -117,7 +117,7 @@ func (t target) holds() gitpush.Witness {
 		if t.listed != nil && t.listed.Fork {
 			return false // A fork holds its original's commits, so they prove nothing.
 		}
-		has, _ := t.clone().remoteHas(ctx, gitpush.LastCommit(repo)) // A remote that is down proves nothing.
+		has, _ := t.clone(ctx).remoteHas(ctx, gitpush.LastCommit(repo)) // A remote that is down proves nothing.
 		return has
 	}
 }

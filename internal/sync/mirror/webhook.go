@@ -55,6 +55,9 @@ func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 			http.Error(w, "The body is not a webhook's JSON.", http.StatusBadRequest)
 			return
 		}
+		if mayChangeAccess(r.Header, payload) {
+			m.askForCopy()
+		}
 		concerned, err := m.react(r.Context(), e)
 		if err != nil {
 			m.config.Log.Error("can't save what a webhook said; a restart may forget it", "error", err)

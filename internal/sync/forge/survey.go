@@ -1,0 +1,233 @@
+package forge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// Everyone is the group of all of a Survey's Accounts.
+	Everyone = "accounts"
+	// maxFailedParts tells a few broken teams or repositories from a host that is failing.
+	maxFailedParts = 10
+	// requestsAtOnce reaches GitLab.com's rate limit if each request takes a quarter of a second.
+	requestsAtOnce = 8
+)
+
+// Survey says who may read the code of each repository on a host. It may leave out someone who can, and never has anyone who can't.
+//
+// It has groups, as the host does, and not each repository's whole list of people. So its cost grows with the number of
+// repositories plus that of groups, and one person's change of team is one write. People and groups are known by their ids.
+type Survey struct {
+	// Accounts has those who may use the host, each with their subject at the linked provider, if they have one.
+	Accounts map[int64]string
+	// AccountsAreGrantees says that the host has no list of them, so a part that has failed may hide some.
+	AccountsAreGrantees bool
+	// Groups has the members of each group, by a name of the form KIND/ID. Those who aren't among the Accounts don't count.
+	Groups map[string][]int64
+	// Repos has each repository by its id.
+	Repos map[int64]*Grant
+	// Failed has the groups and the repositories that couldn't be read, by their names and by RepoPart. They admit no one here.
+	Failed map[string]error
+}
+
+// Grant is who may read one repository.
+type Grant struct {
+	// Created and Path are as in Repo.
+	Created int64
+	Path    string
+	Groups  []string
+	Users   []int64
+	// IsPartial says that a failure may have left out some of these.
+	IsPartial bool
+}
+
+// RepoPart is the name of a repository in Survey.Failed.
+func RepoPart(id int64) string { return partName("repo", id) }
+
+func partName(kind string, id int64) string { return kind + "/" + strconv.FormatInt(id, 10) }
+
+// Host reads the permissions of some organisations of one host, or of all.
+type Host struct {
+	orgs []*Org
+	// link names the host's provider whose subjects are wanted, or is empty.
+	link     string
+	requests atomic.Int64
+}
+
+// NewHost sends no request.
+func NewHost(orgs []*Org, link string) (*Host, error) {
+	if len(orgs) == 0 || orgs[0].account.isAnonymous() {
+		return nil, errors.New("--permissions needs --gitea, --gitlab or --github, and --host-token-file or a GitHub App")
+	}
+	first := orgs[0]
+	if slices.ContainsFunc(orgs, func(o *Org) bool { return o.Kind != first.Kind || o.root != first.root }) {
+		return nil, errors.New("--permissions follows one host, so all organisations must be on it")
+	}
+	source, _ := strconv.ParseInt(link, 10, 64)
+	switch {
+	case link != "" && first.Kind == Gitea && source < 1:
+		return nil, errors.New("at Gitea, --link-provider is the number of an authentication source, as 'gitea admin auth list' shows it")
+	case link != "" && first.Kind == GitHub && link != linkBySAML && link != linkBySCIM:
+		return nil, errors.New("at GitHub, --link-provider is saml, for each identity's name id, or scim, for its user name")
+	}
+	if whole := slices.IndexFunc(orgs, (*Org).isWholeHost); whole >= 0 {
+		orgs = orgs[whole : whole+1]
+	}
+	return &Host{orgs: orgs, link: link}, nil
+}
+
+// String is the host's URL.
+func (h *Host) String() string { return h.orgs[0].root.String() }
+
+// PageURL is the web address of a path on the host.
+func (h *Host) PageURL(path string) string { return h.orgs[0].PageURL(path) }
+
+// IsLinked reports whether a Survey's Accounts have subjects.
+func (h *Host) IsLinked() bool { return h.link != "" }
+
+// requestTimes are each request's share of a host's rate limit, with some left for other uses of the token. Gitea has no limit, and gets as long a rest.
+var requestTimes = map[Kind]time.Duration{GitHub: time.Second, GitLab: 40 * time.Millisecond, Gitea: 20 * time.Millisecond}
+
+// Spent returns how much of the host's time the requests since the last call have used up.
+func (h *Host) Spent() time.Duration {
+	return time.Duration(h.requests.Swap(0)) * requestTimes[h.orgs[0].Kind]
+}
+
+// rest is Org.rest, and counts its requests.
+func (h *Host) rest(owner string) rest { return h.orgs[0].rest(owner, &h.requests) }
+
+// Rank is what a token is on its host, as far as that decides what it is shown.
+type Rank struct {
+	user    int64
+	isAdmin bool
+	// owners are the organisations to read at GitHub.
+	owners []string
+}
+
+// surveyor is what differs between the kinds of host.
+type surveyor interface {
+	rank(ctx context.Context) (Rank, error)
+	survey(ctx context.Context, rank Rank, into *findings) error
+}
+
+func (h *Host) surveyor() surveyor {
+	return map[Kind]surveyor{GitHub: gitHubSurveyor{h}, GitLab: gitLabSurveyor{h}, Gitea: giteaSurveyor{h}}[h.orgs[0].Kind]
+}
+
+// Check fails unless the token is shown all permissions. A host gives a lesser token shorter listings, and no error.
+func (h *Host) Check(ctx context.Context) (Rank, error) {
+	rank, err := h.surveyor().rank(ctx)
+	return rank, h.explain(err)
+}
+
+// Survey reads the permissions with a token that has just been checked. It fails if the token's rank has changed by the end.
+func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
+	found := &findings{Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}}}
+	if err := h.surveyor().survey(ctx, rank, found); err != nil {
+		return nil, h.explain(err)
+	}
+	after, err := h.Check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if after.user != rank.user || after.isAdmin != rank.isAdmin || !slices.Equal(after.owners, rank.owners) {
+		return nil, h.explain(errors.New("the token's rights have changed meanwhile"))
+	}
+	if h.IsLinked() && !slices.ContainsFunc(slices.Collect(maps.Values(found.Accounts)), func(subject string) bool { return subject != "" }) {
+		return nil, h.explain(fmt.Errorf("no account is linked to the provider %q; check --link-provider", h.link))
+	}
+	for id, grant := range found.Repos {
+		if found.Failed[RepoPart(id)] != nil {
+			grant.Groups, grant.Users, grant.IsPartial = nil, nil, true
+		}
+	}
+	return &found.Survey, nil
+}
+
+var neededForPermissions = map[Kind]string{
+	GitHub: "an owner's token with repo and admin:org, or an App that reads contents, metadata, members, administration and organisation roles",
+	GitLab: "read_api and read_repository, as an admin or as Owner of the top-level group",
+	Gitea:  "a site admin's token with read:admin, read:organization, read:repository and read:user, which isn't limited to public resources",
+}
+
+// errLowRank is for a token that works, and isn't shown everything.
+var errLowRank = errors.New("the token isn't shown everything")
+
+func (h *Host) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	first := h.orgs[0]
+	err = fmt.Errorf("can't read the permissions of %s: %w", h, err)
+	if errors.Is(err, errLowRank) || hasStatus(err, http.StatusForbidden) {
+		return fmt.Errorf("%w; --permissions needs %s", err, neededForPermissions[first.Kind])
+	}
+	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		return first.Advise(err, refusal.Status)
+	}
+	return err
+}
+
+// findings is a Survey that is being made. Its methods are safe for concurrent use.
+type findings struct {
+	mu sync.Mutex
+	Survey
+}
+
+// update makes a change to the Survey.
+func (f *findings) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+// notePart takes the outcome of reading one group or repository, and returns an error if that ends the survey.
+// One that the host no longer has is no failure, and admits no one.
+func (f *findings) notePart(name string, err error) error {
+	switch {
+	case err == nil, hasStatus(err, http.StatusNotFound):
+		return nil
+	case errors.Is(err, ErrLimited), errors.Is(err, errKeepsLimiting), errors.Is(err, context.Canceled), hasStatus(err, http.StatusUnauthorized):
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Failed[name] = err
+	if len(f.Failed) > maxFailedParts {
+		return fmt.Errorf("over %d teams and repositories fail, such as %w", maxFailedParts, err)
+	}
+	return nil
+}
+
+// forEach reads several items at a time, until one fails.
+func forEach[T any](ctx context.Context, items []T, read func(context.Context, T) error) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(requestsAtOnce)
+	for _, item := range items {
+		readers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return read(ctx, item)
+		})
+	}
+	return readers.Wait()
+}
+
+func idsOf(objects []identified) (ids []int64) {
+	for _, object := range objects {
+		ids = append(ids, object.ID)
+	}
+	return ids
+}

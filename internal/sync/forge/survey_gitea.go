@@ -1,0 +1,297 @@
+package forge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The groups that a Gitea has besides its teams and its organisations' members.
+const (
+	siteAdmins   = "site/admins"
+	unrestricted = "site/unrestricted"
+)
+
+type giteaSurveyor struct{ *Host }
+
+type giteaUser struct {
+	ID            int64  `json:"id" need:"true"`
+	Active        bool   `json:"active" need:"true"`
+	ProhibitLogin bool   `json:"prohibit_login" need:"true"`
+	IsAdmin       bool   `json:"is_admin" need:"true"`
+	Restricted    bool   `json:"restricted" need:"true"`
+	SourceID      int64  `json:"source_id"`
+	LoginName     string `json:"login_name"`
+}
+
+type giteaOwner struct {
+	ID         int64  `json:"id" need:"true"`
+	Name       string `json:"username" need:"true"`
+	Visibility string `json:"visibility" need:"true"`
+}
+
+type giteaRepo struct {
+	ID      int64      `json:"id" need:"true"`
+	Path    string     `json:"full_name" need:"true"`
+	Created time.Time  `json:"created_at" need:"true"`
+	Owner   giteaOwner `json:"owner" need:"true"`
+	Private bool       `json:"private" need:"true"`
+	HasCode bool       `json:"has_code" need:"true"`
+}
+
+type giteaTeam struct {
+	ID         int64  `json:"id" need:"true"`
+	Permission string `json:"permission" need:"true"`
+	// Gitea's other field, units, also lists those that are denied.
+	Units map[string]string `json:"units_map"`
+}
+
+func (t giteaTeam) readsCode() bool {
+	return t.Permission == "admin" || t.Permission == "owner" || isGiteaAccess(t.Units["repo.code"])
+}
+
+func isGiteaAccess(level string) bool {
+	return slices.Contains([]string{"read", "write", "admin", "owner"}, level)
+}
+
+func (g giteaSurveyor) rank(ctx context.Context) (Rank, error) {
+	software, _, err := get[struct{ Version string }](ctx, g.rest(""), "version")
+	if err != nil {
+		return Rank{}, err
+	}
+	// Forgejo's version ends with that of the Gitea that it stands in for.
+	if strings.Contains(software.Version, "+gitea-") {
+		return Rank{}, errors.New("it is Forgejo, whose rules for reading code may differ from Gitea's, and haven't been checked")
+	}
+	self, _, err := get[giteaUser](ctx, g.rest(""), "user")
+	if err == nil && !self.IsAdmin {
+		err = errLowRank
+	}
+	return Rank{user: self.ID, isAdmin: true}, err
+}
+
+func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
+	if err := g.readAccounts(ctx, found); err != nil {
+		return err
+	}
+	if _, isListed := found.Accounts[rank.user]; !isListed {
+		return errLowRank
+	}
+	repos, err := g.listRepos(ctx)
+	if err != nil {
+		return err
+	}
+	for _, repo := range repos {
+		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path}
+	}
+	teamsOf, err := g.readOrgs(ctx, found)
+	if err != nil {
+		return err
+	}
+	err = forEach(ctx, repos, func(ctx context.Context, repo giteaRepo) error {
+		return found.notePart(RepoPart(repo.ID), g.readRepo(ctx, repo, teamsOf[repo.ID], found))
+	})
+	if err != nil {
+		return err
+	}
+	return g.confirmListing(ctx, teamsOf, found)
+}
+
+func (g giteaSurveyor) readAccounts(ctx context.Context, found *findings) error {
+	users, err := list[giteaUser](ctx, g.rest(""), "admin/users")
+	for _, user := range users {
+		if !user.Active || user.ProhibitLogin {
+			continue
+		}
+		found.Accounts[user.ID] = ""
+		if strconv.FormatInt(user.SourceID, 10) == g.link {
+			found.Accounts[user.ID] = user.LoginName
+		}
+		if user.IsAdmin {
+			found.Groups[siteAdmins] = append(found.Groups[siteAdmins], user.ID)
+		}
+		if !user.Restricted {
+			found.Groups[unrestricted] = append(found.Groups[unrestricted], user.ID)
+		}
+	}
+	return err
+}
+
+func (g giteaSurveyor) listRepos(ctx context.Context) (all []giteaRepo, _ error) {
+	for _, org := range g.orgs {
+		repos, err := list[giteaRepo](ctx, g.rest(""), giteaReposPath(org.name))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, repos...)
+	}
+	return all, nil
+}
+
+func (g giteaSurveyor) listOrgs(ctx context.Context) (all []giteaOwner, _ error) {
+	if g.orgs[0].isWholeHost() {
+		return list[giteaOwner](ctx, g.rest(""), "admin/orgs")
+	}
+	for _, org := range g.orgs {
+		owner, _, err := get[giteaOwner](ctx, g.rest(""), "orgs/"+url.PathEscape(org.name))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, owner)
+	}
+	return all, nil
+}
+
+// readOrgs finds the organisations' groups, and returns the teams that read each repository's code.
+func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64][]string, error) {
+	orgs, err := g.listOrgs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var teams []giteaTeam
+	isUnrestricted := map[int64]bool{}
+	for _, id := range found.Groups[unrestricted] {
+		isUnrestricted[id] = true
+	}
+	err = forEach(ctx, orgs, func(ctx context.Context, org giteaOwner) error {
+		path := "orgs/" + url.PathEscape(org.Name)
+		own, err := list[giteaTeam](ctx, g.rest(""), path+"/teams")
+		if err != nil && !hasStatus(err, http.StatusNotFound) {
+			return err
+		}
+		found.update(func() { teams = append(teams, own...) })
+		if org.Visibility != "private" {
+			return nil
+		}
+		members, err := list[identified](ctx, g.rest(""), path+"/members")
+		found.update(func() {
+			found.Groups[partName("org", org.ID)] = slices.DeleteFunc(idsOf(members), func(id int64) bool { return !isUnrestricted[id] })
+		})
+		return found.notePart(partName("org", org.ID), err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	teamsOf := map[int64][]string{}
+	return teamsOf, forEach(ctx, teams, func(ctx context.Context, team giteaTeam) error {
+		return found.notePart(partName("team", team.ID), g.readTeam(ctx, team, teamsOf, found))
+	})
+}
+
+func (g giteaSurveyor) readTeam(ctx context.Context, team giteaTeam, teamsOf map[int64][]string, found *findings) error {
+	if !team.readsCode() {
+		return nil
+	}
+	repos, err := list[identified](ctx, g.rest(""), fmt.Sprintf("teams/%d/repos", team.ID))
+	if err != nil || len(repos) == 0 {
+		return err
+	}
+	members, err := list[identified](ctx, g.rest(""), fmt.Sprintf("teams/%d/members", team.ID))
+	if err != nil {
+		return err
+	}
+	name := partName("team", team.ID)
+	found.update(func() {
+		found.Groups[name] = idsOf(members)
+		for _, repo := range repos {
+			teamsOf[repo.ID] = append(teamsOf[repo.ID], name)
+		}
+	})
+	return nil
+}
+
+func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []string, found *findings) error {
+	if !repo.HasCode {
+		return nil
+	}
+	users, err := g.readCollaborators(ctx, repo, found.Accounts)
+	if err != nil {
+		return err
+	}
+	groups := append([]string{siteAdmins}, teams...)
+	switch {
+	case repo.Private:
+	case repo.Owner.Visibility == "public":
+		// Restricted accounts read what strangers can, and a Gitea may keep everything from strangers.
+		access, err := TryAccess(ctx, g.PageURL(repo.Path)+".git")
+		if err != nil {
+			return err
+		}
+		groups = append(groups, unrestricted)
+		if access == Anyone {
+			groups = append(groups, Everyone)
+		}
+	case repo.Owner.Visibility == "limited":
+		groups = append(groups, unrestricted)
+	default:
+		if _, isOrg := found.Groups[partName("org", repo.Owner.ID)]; isOrg {
+			groups = append(groups, partName("org", repo.Owner.ID))
+		}
+	}
+	grant := found.Repos[repo.ID]
+	found.update(func() { grant.Groups, grant.Users = groups, append(users, repo.Owner.ID) })
+	return nil
+}
+
+// readCollaborators asks about each one. Gitea lists some whom it refuses, such as those from before a person's repository turned private.
+func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, accounts map[int64]string) (allowed []int64, _ error) {
+	path := "repos/" + repo.Path + "/collaborators"
+	listed, err := list[struct {
+		ID    int64  `json:"id" need:"true"`
+		Login string `json:"login" need:"true"`
+	}](ctx, g.rest(""), path)
+	if err != nil {
+		return nil, err
+	}
+	for _, user := range listed {
+		if _, isActive := accounts[user.ID]; !isActive {
+			continue
+		}
+		has, _, err := get[struct {
+			Permission string     `json:"permission" need:"true"`
+			User       identified `json:"user" need:"true"`
+		}](ctx, g.rest(""), path+"/"+url.PathEscape(user.Login)+"/permission")
+		if err != nil && !hasStatus(err, http.StatusNotFound) {
+			return nil, err
+		}
+		if isGiteaAccess(has.Permission) && has.User.ID == user.ID {
+			allowed = append(allowed, user.ID)
+		}
+	}
+	return allowed, nil
+}
+
+// confirmListing lists the repositories again. Gitea is asked by paths, so what it said of a repository that has moved meanwhile may be
+// another's. And if a team has one that neither listing has, the token is limited to public ones.
+func (g giteaSurveyor) confirmListing(ctx context.Context, teamsOf map[int64][]string, found *findings) error {
+	again, err := g.listRepos(ctx)
+	if err != nil {
+		return err
+	}
+	paths := map[int64]string{}
+	for _, repo := range again {
+		paths[repo.ID] = repo.Path
+	}
+	for id := range teamsOf {
+		if found.Repos[id] == nil && paths[id] == "" {
+			return fmt.Errorf("a team has a repository that isn't listed, so %w", errLowRank)
+		}
+	}
+	maps.DeleteFunc(found.Repos, func(id int64, _ *Grant) bool { return paths[id] == "" })
+	for id, grant := range found.Repos {
+		if paths[id] == grant.Path {
+			continue
+		}
+		if err := found.notePart(RepoPart(id), fmt.Errorf("%s has moved while it was read", grant.Path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,305 @@
+package forge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// gitLabReporter is the lowest role that reads private code.
+	gitLabReporter, gitLabOwner = 20, 50
+	// notExternal is the group that reads internal and public projects.
+	notExternal = "site/internal"
+
+	// GitLab.com allows 2,000 requests a minute, and 400 for groups' details. These are a second's worth, and leave a tenth for fetching.
+	gitLabRate, gitLabGroupRate = 30, 6
+)
+
+type gitLabSurveyor struct{ *Host }
+
+type gitLabIdentity struct {
+	Provider string `json:"provider"`
+	Subject  string `json:"extern_uid"`
+}
+
+// gitLabDate is a day at whose start, in UTC, a right ends. It is empty if that never does.
+type gitLabDate string
+
+func (d gitLabDate) hasCome() bool {
+	return d != "" && string(d) <= time.Now().UTC().Format(time.RFC3339)
+}
+
+type gitLabMember struct {
+	ID              int64          `json:"id" need:"true"`
+	State           string         `json:"state" need:"true"`
+	Level           int            `json:"access_level" need:"true"`
+	MembershipState string         `json:"membership_state"`
+	Expires         gitLabDate     `json:"expires_at"`
+	Identity        gitLabIdentity `json:"group_saml_identity"`
+}
+
+func (m gitLabMember) hasRole(level int) bool {
+	return m.Level >= level && m.State == "active" && m.MembershipState != "awaiting" && !m.Expires.hasCome()
+}
+
+// gitLabShare invites a group, whose members then have the lower of its role and their own.
+type gitLabShare struct {
+	Group   int64      `json:"group_id" need:"true"`
+	Level   int        `json:"group_access_level" need:"true"`
+	Expires gitLabDate `json:"expires_at"`
+}
+
+// invitedToCode returns the groups whose members keep their right to read code.
+func invitedToCode(shares []gitLabShare) (groups []int64) {
+	for _, share := range shares {
+		if share.Level >= gitLabReporter && !share.Expires.hasCome() {
+			groups = append(groups, share.Group)
+		}
+	}
+	return groups
+}
+
+type gitLabProject struct {
+	ID         int64     `json:"id" need:"true"`
+	Path       string    `json:"path_with_namespace" need:"true"`
+	Created    time.Time `json:"created_at" need:"true"`
+	Visibility string    `json:"visibility" need:"true"`
+	CodeAccess string    `json:"repository_access_level" need:"true"`
+	Namespace  struct {
+		ID   int64  `json:"id" need:"true"`
+		Kind string `json:"kind" need:"true"`
+	} `json:"namespace" need:"true"`
+	Shares []gitLabShare `json:"shared_with_groups" need:"true"`
+}
+
+type gitLabGroup struct {
+	Parent    int64         `json:"parent_id"`
+	ShareLock bool          `json:"share_with_group_lock" need:"true"`
+	Shares    []gitLabShare `json:"shared_with_groups" need:"true"`
+}
+
+func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
+	self, _, err := get[struct {
+		ID      int64 `json:"id" need:"true"`
+		IsAdmin bool  `json:"is_admin"`
+	}](ctx, g.rest(""), "user")
+	rank := Rank{user: self.ID, isAdmin: self.IsAdmin}
+	if err != nil || self.IsAdmin {
+		return rank, err
+	}
+	for _, org := range g.orgs {
+		if org.isWholeHost() {
+			return rank, fmt.Errorf("%w, since it is no admin's; give each group's URL", errLowRank)
+		}
+		top, _, _ := strings.Cut(org.name, "/")
+		member, _, err := get[gitLabMember](ctx, g.rest(""), fmt.Sprintf("groups/%s/members/all/%d", url.PathEscape(top), self.ID))
+		if err != nil && !hasStatus(err, http.StatusNotFound) {
+			return rank, err
+		}
+		if !member.hasRole(gitLabOwner) {
+			return rank, fmt.Errorf("%w in %s", errLowRank, top)
+		}
+	}
+	return rank, nil
+}
+
+// gitLabReading is one survey of a GitLab.
+type gitLabReading struct {
+	gitLabSurveyor
+	found   *findings
+	isAdmin bool
+	// api is for all requests but those of details.
+	api, details rest
+	// groups has those whose details were asked for. The value is nil if they weren't given.
+	groups map[int64]*gitLabGroup
+}
+
+func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
+	r := &gitLabReading{gitLabSurveyor: g, found: found, isAdmin: rank.isAdmin, api: g.rest(""), details: g.rest(""), groups: map[int64]*gitLabGroup{}}
+	// An admin's own GitLab has no such limits by default, and is obeyed if it names any.
+	if !rank.isAdmin {
+		found.AccountsAreGrantees = true
+		r.api.pace, r.details.pace = rate.NewLimiter(gitLabRate, 3*gitLabRate), rate.NewLimiter(gitLabGroupRate, 3*gitLabGroupRate)
+	} else if err := r.readAccounts(ctx, rank.user); err != nil {
+		return err
+	}
+	var projects []gitLabProject
+	for _, org := range g.orgs {
+		listed, err := list[gitLabProject](ctx, r.api, gitLabProjectsPath(org.name))
+		if err != nil {
+			return err
+		}
+		projects = append(projects, listed...)
+	}
+	if err := r.readAncestry(ctx, projects); err != nil {
+		return err
+	}
+	granted := map[int64]bool{}
+	for _, p := range projects {
+		found.Repos[p.ID] = r.grantOf(p, granted)
+	}
+	err := forEach(ctx, slices.Sorted(maps.Keys(granted)), func(ctx context.Context, id int64) error {
+		members, err := r.readMembers(ctx, fmt.Sprintf("groups/%d/members", id))
+		found.update(func() { found.Groups[partName("group", id)] = members })
+		return r.noteGroup(id, err)
+	})
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, slices.DeleteFunc(projects, gitLabProject.hasNoCode), func(ctx context.Context, p gitLabProject) error {
+		members, err := r.readMembers(ctx, fmt.Sprintf("projects/%d/members", p.ID))
+		found.update(func() { found.Repos[p.ID].Users = members })
+		return found.notePart(RepoPart(p.ID), err)
+	})
+}
+
+func (p gitLabProject) hasNoCode() bool {
+	return p.CodeAccess != "enabled" && p.CodeAccess != "private"
+}
+
+func (r *gitLabReading) readAccounts(ctx context.Context, self int64) error {
+	users, err := list[struct {
+		ID         int64            `json:"id" need:"true"`
+		State      string           `json:"state" need:"true"`
+		External   bool             `json:"external" need:"true"`
+		Identities []gitLabIdentity `json:"identities"`
+	}](ctx, r.api, "users?active=true&"+gitLabKeyset)
+	if err != nil {
+		return err
+	}
+	for _, user := range users {
+		if user.State != "active" {
+			continue
+		}
+		r.found.Accounts[user.ID] = r.subjectOf(user.Identities...)
+		if !user.External {
+			r.found.Groups[notExternal] = append(r.found.Groups[notExternal], user.ID)
+		}
+	}
+	if _, isListed := r.found.Accounts[self]; !isListed {
+		return errLowRank
+	}
+	return nil
+}
+
+func (r *gitLabReading) subjectOf(identities ...gitLabIdentity) string {
+	for _, identity := range identities {
+		if identity.Provider == r.link {
+			return identity.Subject
+		}
+	}
+	return ""
+}
+
+// readMembers returns the direct members who read code. Without an admin's list of accounts, those are the accounts.
+func (r *gitLabReading) readMembers(ctx context.Context, path string) (ids []int64, _ error) {
+	members, err := list[gitLabMember](ctx, r.api, path)
+	for _, member := range members {
+		if !member.hasRole(gitLabReporter) {
+			continue
+		}
+		ids = append(ids, member.ID)
+		if !r.isAdmin {
+			r.found.update(func() {
+				r.found.Accounts[member.ID] = cmp.Or(r.found.Accounts[member.ID], r.subjectOf(member.Identity))
+			})
+		}
+	}
+	return ids, err
+}
+
+// noteGroup allows for an invited group that is closed to an Owner's token. It admits no one.
+func (r *gitLabReading) noteGroup(id int64, err error) error {
+	if !r.isAdmin && hasStatus(err, http.StatusForbidden) {
+		return nil
+	}
+	return r.found.notePart(partName("group", id), err)
+}
+
+// readAncestry reads the details of the groups that hold the projects or are invited to them, and of their ancestors.
+func (r *gitLabReading) readAncestry(ctx context.Context, projects []gitLabProject) error {
+	var next []int64
+	want := func(id int64) {
+		if _, isKnown := r.groups[id]; !isKnown && id != 0 {
+			r.groups[id], next = nil, append(next, id)
+		}
+	}
+	for _, p := range projects {
+		if p.Namespace.Kind == "group" {
+			want(p.Namespace.ID)
+		}
+		for _, id := range invitedToCode(p.Shares) {
+			want(id)
+		}
+	}
+	for len(next) > 0 {
+		generation := next
+		next = nil
+		err := forEach(ctx, generation, func(ctx context.Context, id int64) error {
+			group, _, err := get[gitLabGroup](ctx, r.details, fmt.Sprintf("groups/%d?with_projects=false", id))
+			if err != nil {
+				return r.noteGroup(id, err)
+			}
+			r.found.update(func() {
+				r.groups[id] = &group
+				want(group.Parent)
+			})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lineage returns a group and its ancestors, as far as they are known, and whether a failure has cut that short.
+func (r *gitLabReading) lineage(id int64) (ids []int64, isCut bool) {
+	for r.groups[id] != nil && !slices.Contains(ids, id) {
+		ids = append(ids, id)
+		id = r.groups[id].Parent
+	}
+	return ids, r.found.Failed[partName("group", id)] != nil
+}
+
+// grantOf returns the groups that read a project, and adds their ids to granted.
+func (r *gitLabReading) grantOf(p gitLabProject, granted map[int64]bool) *Grant {
+	grant := &Grant{Created: unixTime(&p.Created), Path: p.Path}
+	if p.hasNoCode() {
+		return grant
+	}
+	if r.isAdmin && p.CodeAccess == "enabled" && (p.Visibility == "internal" || p.Visibility == "public") {
+		grant.Groups = append(grant.Groups, notExternal)
+	}
+	var readers []int64
+	mayShare := true
+	if p.Namespace.Kind == "group" {
+		var holders []int64
+		holders, grant.IsPartial = r.lineage(p.Namespace.ID)
+		mayShare = len(holders) > 0 && !r.groups[p.Namespace.ID].ShareLock
+		// A group that is invited to a group brings only its direct members.
+		for _, id := range holders {
+			readers = append(append(readers, id), invitedToCode(r.groups[id].Shares)...)
+		}
+	}
+	if mayShare {
+		// One that is invited to a project brings those that it inherits too.
+		for _, id := range invitedToCode(p.Shares) {
+			invited, isCut := r.lineage(id)
+			readers, grant.IsPartial = append(readers, invited...), grant.IsPartial || isCut
+		}
+	}
+	for _, id := range readers {
+		granted[id], grant.Groups = true, append(grant.Groups, partName("group", id))
+	}
+	return grant
+}

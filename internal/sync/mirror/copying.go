@@ -1,0 +1,235 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+const (
+	// writesAtOnce share the log's entries, and are a small part of what a gateway lets the admin have in flight.
+	writesAtOnce = 32
+	// membersAtOnce keeps a change of a team to one short command, even with the longest names.
+	membersAtOnce = 1000
+	// maxRounds is how often the repositories are read again because others have changed them meanwhile.
+	maxRounds = 5
+)
+
+// copying writes one survey's rights to the server. It decides nothing itself.
+//
+// Every removal comes before every grant. So wherever it stops, no one reads what neither the last survey nor this one allows.
+// The roster loses people first and gains them last, so no one is admitted before their answers are complete.
+type copying struct {
+	// server's writes belong to the pass.
+	server    *client.Client
+	log       *slog.Logger
+	rights    *rights
+	maxDelete int
+	// fetched has the records' origins from before the survey.
+	fetched map[string][]api.Origin
+
+	// teams has the sorted members that the sync's teams had at the start.
+	teams map[string][]string
+	// repos has those that concern the sync. It is nil once some have been written.
+	repos   []api.Repo
+	changes atomic.Int64
+}
+
+// revoke takes away all that the host doesn't give. A write that fails doesn't spare the others.
+func (c *copying) revoke(ctx context.Context) error {
+	if err := c.readTeams(ctx); err != nil {
+		return err
+	}
+	leave := func(team string) error {
+		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
+	}
+	notRemoved := errors.Join(leave(api.RosterTeam), forAll(groupTeams(c.teams), leave))
+	if errors.Is(notRemoved, errSuperseded) {
+		return errSuperseded
+	}
+	if err := c.readRepos(ctx); err != nil {
+		return errors.Join(notRemoved, err)
+	}
+	c.rights.doubtVanished(c.repos, c.maxDelete)
+	return errors.Join(notRemoved, c.changeRepos(ctx, revoking), c.endAbsentUsers(ctx))
+}
+
+// grant follows a revoke that has succeeded.
+func (c *copying) grant(ctx context.Context) error {
+	join := func(team string) error {
+		return c.changeTeam(ctx, team, api.TeamPatch{Add: c.rights.joining(team, c.teams[team])})
+	}
+	return errors.Join(forAll(groupTeams(c.rights.teams), join), c.changeRepos(ctx, granting), join(api.RosterTeam))
+}
+
+// groupTeams returns the names of the teams that stand for the host's groups.
+func groupTeams(teams map[string][]string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(teams)), func(team string) bool { return team == api.RosterTeam || team == absentTeam })
+}
+
+// forAll does several at a time, and returns the first error.
+func forAll[T any](items []T, do func(T) error) error {
+	var all errgroup.Group
+	all.SetLimit(writesAtOnce)
+	for _, item := range items {
+		all.Go(func() error { return do(item) })
+	}
+	return all.Wait()
+}
+
+// fenced explains the refusal of a write that had no precondition but its pass.
+func fenced(err error) error {
+	if api.HasCode(err, api.CodeChanged) {
+		return errSuperseded
+	}
+	return err
+}
+
+func (c *copying) readTeams(ctx context.Context) error {
+	var names []string
+	for name, err := range c.server.Teams(ctx) {
+		if err != nil {
+			return fmt.Errorf("can't list the server's teams: %w", err)
+		}
+		if copiedTeam.MatchString(name) {
+			names = append(names, name)
+		}
+	}
+	var mu sync.Mutex
+	c.teams = map[string][]string{}
+	return forAll(names, func(name string) error {
+		team, err := c.server.Team(ctx, name)
+		if err != nil {
+			return fmt.Errorf("can't read the team %s: %w", name, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		c.teams[name] = sortedSet(team.Members)
+		return nil
+	})
+}
+
+func (c *copying) changeTeam(ctx context.Context, team string, change api.TeamPatch) error {
+	var parts []api.TeamPatch
+	for some := range slices.Chunk(change.Remove, membersAtOnce) {
+		parts = append(parts, api.TeamPatch{Remove: some})
+	}
+	for some := range slices.Chunk(change.Add, membersAtOnce) {
+		parts = append(parts, api.TeamPatch{Add: some})
+	}
+	for _, part := range parts {
+		if err := c.server.PatchTeam(ctx, team, part); err != nil {
+			return fmt.Errorf("can't change the team %s: %w", team, fenced(err))
+		}
+		c.changes.Add(1)
+	}
+	return nil
+}
+
+func (c *copying) readRepos(ctx context.Context) error {
+	repos := []api.Repo{}
+	for repo, err := range c.server.Repos(ctx) {
+		if err != nil {
+			return fmt.Errorf("can't list the server's repositories: %w", err)
+		}
+		if _, isListed := c.rights.of(&repo); isListed || slices.ContainsFunc(repo.Readers, isCopied) {
+			repos = append(repos, repo)
+		}
+	}
+	c.repos = repos
+	return nil
+}
+
+// changeRepos performs what some rules ask for each repository. Each write names the version that it was decided from. If one
+// has been changed or renamed since, all are listed again: only the list finds a repository under its new name.
+func (c *copying) changeRepos(ctx context.Context, rules []rule) error {
+	for range maxRounds {
+		if c.repos == nil {
+			if err := c.readRepos(ctx); err != nil {
+				return err
+			}
+		}
+		var hasWritten, hasMoved atomic.Bool
+		err := forAll(c.repos, func(repo api.Repo) error {
+			_, next := decide(c.factsOf(&repo), rules)
+			change, isWrite := next.(setReaders)
+			if !isWrite {
+				return nil
+			}
+			hasWritten.Store(true)
+			err := c.setReaders(ctx, &repo, change.readers)
+			if api.HasCode(err, api.CodeChanged) || api.HasCode(err, api.CodeNotFound) {
+				hasMoved.Store(true)
+				return nil
+			}
+			return err
+		})
+		if hasWritten.Load() {
+			c.repos = nil
+		}
+		if err != nil || !hasMoved.Load() {
+			return err
+		}
+		now, err := c.server.Permissions(ctx)
+		if err != nil || now.Lease.Pass != c.server.Pass() {
+			return cmp.Or(err, errSuperseded)
+		}
+	}
+	return errors.New("others keep changing the repositories whose readers must change")
+}
+
+func (c *copying) factsOf(repo *api.Repo) facts {
+	f := facts{repo: repo, rights: c.rights}
+	listed, _ := c.rights.of(repo)
+	// A list may mirror the same repository by a URL from before a rename.
+	for _, origin := range c.fetched[repo.Origin.HostID] {
+		if origin.Place == listed.origin.Place && origin.Place == repo.Origin.Place {
+			f.known.Origin = origin
+		}
+	}
+	return f
+}
+
+func (c *copying) setReaders(ctx context.Context, repo *api.Repo, readers []string) error {
+	if _, err := c.server.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Readers: &readers}); err != nil {
+		return fmt.Errorf("can't change the readers of %s: %w", repo.Name, err)
+	}
+	c.changes.Add(1)
+	if repo.Origin.HostID == "" {
+		c.log.Warn("loses its readers from the code host, which doesn't list it; grant it to a team of your own", "repo", repo.Name,
+			"readers", without(repo.Readers, sortedSet(readers)))
+	}
+	return nil
+}
+
+// endAbsentUsers deletes the tokens and sessions of those who have been absent twice running, so that these don't work again on their return.
+func (c *copying) endAbsentUsers(ctx context.Context) error {
+	known := slices.Clone(c.teams[api.RosterTeam])
+	for token, err := range c.server.Tokens(ctx, "") {
+		if err != nil {
+			return fmt.Errorf("can't list the server's tokens: %w", err)
+		}
+		if strings.HasPrefix(token.User, api.HostUserPrefix) {
+			known = append(known, token.User)
+		}
+	}
+	before := c.teams[absentTeam]
+	absent, gone := c.rights.absences(known, before)
+	err := forAll(gone, func(user string) error { return c.server.RevokeTokens(ctx, api.RevokeRequest{User: user}) })
+	if err != nil {
+		return fmt.Errorf("can't revoke the tokens of an account that has gone: %w", fenced(err))
+	}
+	return c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: without(absent, before), Remove: without(before, absent)})
+}

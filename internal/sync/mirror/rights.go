@@ -1,0 +1,182 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/sync/forge"
+)
+
+const (
+	// teamPrefix makes a team's name of a group's. That of forge.Everyone is then api.RosterTeam.
+	teamPrefix = "host/"
+	// absentTeam reads nothing. It remembers who was missing from the last list of accounts, and may still have tokens.
+	absentTeam = teamPrefix + "site/absent"
+	// everyone is the roster, as a reader.
+	everyone = "team:" + api.RosterTeam
+)
+
+// copiedTeam matches the teams that are the sync's. Any other is the admin's, even of an owner called host.
+var copiedTeam = regexp.MustCompile(`^` + teamPrefix + `(accounts|site/(admins|unrestricted|internal|absent)|(org|owners|roles|team|group)/\d+)$`)
+
+// isCopied reports a reader that only the sync may give or take.
+func isCopied(reader string) bool {
+	kind, name, _ := strings.Cut(reader, ":")
+	return kind == "user" && strings.HasPrefix(name, api.HostUserPrefix) || kind == "team" && copiedTeam.MatchString(name)
+}
+
+// rights is a survey in the server's names: what its teams and readers should be. It is a pure function of the survey and of the last one's failures.
+//
+// A team or a repository that has failed once is spared: it keeps what it has, and the pass is in doubt, so it grants
+// nothing and renews no lease. One that has failed twice running admits no one. That is safe to renew, so it can't lock everyone out.
+type rights struct {
+	// teams has the sorted members of the roster, and of each team that reads something.
+	teams map[string][]string
+	// repos has the listed repositories by their ids on the host.
+	repos map[string]repoRights
+	// sparedTeams keep their members, and stay among readers.
+	sparedTeams map[string]bool
+	// doubt is why nothing may be granted or renewed, or nil. emptied is why some parts admit no one, or nil.
+	doubt, emptied error
+}
+
+type repoRights struct {
+	origin api.Origin
+	// readers are sorted.
+	readers  []string
+	isSpared bool
+}
+
+// rightsOf takes a function that gives the place of a path on the host.
+func rightsOf(survey *forge.Survey, isLinked bool, failedBefore []string, placeOf func(path string) string) *rights {
+	r := &rights{teams: map[string][]string{}, repos: map[string]repoRights{}, sparedTeams: map[string]bool{}}
+	for _, part := range slices.Sorted(maps.Keys(survey.Failed)) {
+		if slices.Contains(failedBefore, part) {
+			r.emptied = errors.Join(r.emptied, fmt.Errorf("%s admits no one, since it has failed twice running: %w", part, survey.Failed[part]))
+			continue
+		}
+		r.doubt = errors.Join(r.doubt, fmt.Errorf("%s can't be read: %w", part, survey.Failed[part]))
+		r.sparedTeams[teamPrefix+part] = true
+	}
+	r.sparedTeams[api.RosterTeam] = r.doubt != nil && survey.AccountsAreGrantees
+
+	users := userNames(survey.Accounts, isLinked)
+	r.teams[api.RosterTeam] = slices.Sorted(maps.Values(users))
+	if r.doubt != nil {
+		// A repository that is spared may have any of them.
+		for group, members := range survey.Groups {
+			r.teams[teamPrefix+group] = namesOf(members, users)
+		}
+	}
+	for id, grant := range survey.Repos {
+		var readers []string
+		for _, user := range namesOf(grant.Users, users) {
+			readers = append(readers, "user:"+user)
+		}
+		for _, group := range grant.Groups {
+			team := teamPrefix + group
+			if _, isKnown := r.teams[team]; !isKnown {
+				r.teams[team] = namesOf(survey.Groups[group], users)
+			}
+			readers = append(readers, "team:"+team)
+		}
+		origin := api.Origin{Place: placeOf(grant.Path), HostID: strconv.FormatInt(id, 10), Created: grant.Created}
+		isSpared := grant.IsPartial && r.doubt != nil && !slices.Contains(failedBefore, forge.RepoPart(id))
+		r.repos[origin.HostID] = repoRights{origin: origin, readers: sortedSet(readers), isSpared: isSpared}
+	}
+	return r
+}
+
+// userNames leaves out each account that no one signs in as: one that isn't linked, or that shares its subject with another.
+func userNames(accounts map[int64]string, isLinked bool) map[int64]string {
+	names, holders := map[int64]string{}, map[string]int{}
+	for _, subject := range accounts {
+		holders[subject]++
+	}
+	for id, subject := range accounts {
+		linked := api.LinkedUserPrefix + subject
+		switch {
+		case !isLinked:
+			names[id] = api.HostUserPrefix + strconv.FormatInt(id, 10)
+		case subject != "" && holders[subject] == 1 && limits.CheckName("a user's name", linked) == nil:
+			names[id] = linked
+		}
+	}
+	return names
+}
+
+func namesOf(ids []int64, users map[int64]string) (names []string) {
+	for _, id := range ids {
+		if name, isAccount := users[id]; isAccount {
+			names = append(names, name)
+		}
+	}
+	return sortedSet(names)
+}
+
+func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// without returns the names that a sorted list lacks.
+func without(names, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return holdsName(sorted, name) })
+}
+
+func holdsName(sorted []string, name string) bool {
+	_, isFound := slices.BinarySearch(sorted, name)
+	return isFound
+}
+
+// of returns the rights of the host's repository that the server's is, whatever their names. isListed is false if it is none of them.
+func (r *rights) of(repo *api.Repo) (_ repoRights, isListed bool) {
+	listed, hasID := r.repos[repo.Origin.HostID]
+	if !hasID || repo.Origin.Former || !repo.Origin.HasSameID(listed.origin) {
+		return repoRights{}, false
+	}
+	return listed, true
+}
+
+// leaving returns those of a team's members who must go.
+func (r *rights) leaving(team string, members []string) []string {
+	if r.sparedTeams[team] {
+		return nil
+	}
+	return without(members, r.teams[team])
+}
+
+// joining returns who must be added to a team's sorted members.
+func (r *rights) joining(team string, members []string) []string {
+	if r.doubt != nil {
+		return nil
+	}
+	return without(r.teams[team], members)
+}
+
+// absences sorts out the users who have had a place or a token, and aren't among the accounts. A listing can skip
+// someone, so only those who were absent from the last one too have gone. Until then the roster keeps them out.
+func (r *rights) absences(known, absentBefore []string) (absent, gone []string) {
+	if r.sparedTeams[api.RosterTeam] {
+		return absentBefore, nil
+	}
+	gone = without(absentBefore, r.teams[api.RosterTeam])
+	return without(without(sortedSet(known), r.teams[api.RosterTeam]), gone), gone
+}
+
+// doubtVanished doubts a listing that suddenly lacks many of the repositories that have readers from it. They lose those, so the next pass believes it.
+func (r *rights) doubtVanished(repos []api.Repo, maxDelete int) {
+	vanished := 0
+	for _, repo := range repos {
+		if _, isListed := r.of(&repo); !isListed && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, isCopied) {
+			vanished++
+		}
+	}
+	if vanished > maxDelete || vanished > 0 && len(r.repos) == 0 {
+		r.doubt = errors.Join(r.doubt, fmt.Errorf("the host no longer lists %d repositories, which lose its readers", vanished))
+	}
+}

@@ -1,0 +1,40 @@
+package mirror
+
+import (
+	"slices"
+	"strings"
+)
+
+// dropReaders takes from a repository each of the sync's readers that the host doesn't give it. One that the host doesn't list loses them all.
+func dropReaders(f *facts) action {
+	listed, _ := f.rights.of(f.repo)
+	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
+		isSpared := listed.isSpared || f.rights.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
+		return isCopied(reader) && !holdsName(listed.readers, reader) && !isSpared
+	})
+	if len(kept) < len(f.repo.Readers) {
+		return setReaders{kept}
+	}
+	return nil
+}
+
+// addReaders gives a repository the host's readers, once its files are known to be that repository's.
+//
+// Git fetches by a path, and the path may have changed hands after the listing that gave its id. So f.known is the record from
+// before the survey. If the mirror had pushed from a path by then, and the survey still finds the same id there, it was that one's throughout.
+func addReaders(f *facts) action {
+	listed, isListed := f.rights.of(f.repo)
+	isFetched := f.known.Origin.HasSameID(listed.origin) && f.known.Origin.Place == listed.origin.Place
+	if f.rights.doubt != nil || !isListed || !isFetched {
+		return nil
+	}
+	if all := sortedSet(slices.Concat(f.repo.Readers, listed.readers)); len(all) > len(f.repo.Readers) {
+		return setReaders{all}
+	}
+	return nil
+}
+
+// hasAdminsReaders reports readers that nothing would bring back if the repository were deleted.
+func (f *facts) hasAdminsReaders() bool {
+	return slices.ContainsFunc(f.repo.Readers, func(reader string) bool { return !f.copiesReaders || !isCopied(reader) })
+}
