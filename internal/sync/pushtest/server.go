@@ -358,6 +358,9 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	if header.Guess && (next.Public || len(next.Readers) > 0) {
 		return nil, &api.Error{Code: api.CodeHasReaders, Message: "has readers"}
 	}
+	if s.repos[header.Repo] == nil && header.Settings != nil {
+		next.Public, next.Readers = header.Settings.Public, header.Settings.Readers
+	}
 	if origin := header.Origin; origin != nil && origin.Place != "" && *origin != next.Origin {
 		if next.Source != "" && !header.TakeOver {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
