@@ -131,6 +131,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [signing-in](signing-in.md) | How a sign-in at a provider needs nothing stored on a gateway, and why there is a roster |
 | [granting-tokens](granting-tokens.md) | Why Spur is its own OAuth server for agents and the command line, and stores no client |
 | [reviewing-sign-in](reviewing-sign-in.md) | What a second reading of sign-in, granted tokens and the audit log tried, found and left |
+| [copying-permissions](copying-permissions.md) | How a host's groups become teams, why a lease counts from a pass's beginning, and what a pass costs |
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |

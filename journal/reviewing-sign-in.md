@@ -29,8 +29,8 @@ The price of rationing is that a flood can crowd out the line of another unknown
 
 ## What was left
 
-- Requests that overlap pass the limit of 100 tokens: 400 at once left 122.
+- Requests that overlap pass the limit of 100 tokens: 400 at once left 122. The catalog [now counts them](copying-permissions.md#loose-ends-of-sign-in).
 - Anyone who may search can still fill the audit log, since every read must have its line.
 - An export that has begun isn't stopped when its user leaves the roster. It lasts up to five minutes.
-- The roster takes names that can never sign in, such as `17`, without a word.
+- The roster takes names that can never sign in, such as `17`, without a word. It now refuses them.
 - The pages were read, and not run in a browser. No real provider was used.

@@ -161,8 +161,8 @@ var neededForPermissions = map[Kind]string{
 	Gitea:  "a site admin's token with read:admin, read:organization, read:repository and read:user, which isn't limited to public resources",
 }
 
-// errLowRank is for a token that works, and isn't shown everything.
-var errLowRank = errors.New("the token isn't shown everything")
+// ErrLowRank is for a token that works, and isn't shown everything.
+var ErrLowRank = errors.New("the token isn't shown everything")
 
 func (h *Host) explain(err error) error {
 	if err == nil {
@@ -170,7 +170,10 @@ func (h *Host) explain(err error) error {
 	}
 	first := h.orgs[0]
 	err = fmt.Errorf("can't read the permissions of %s: %w", h, err)
-	if errors.Is(err, errLowRank) || hasStatus(err, http.StatusForbidden) {
+	if hasStatus(err, http.StatusForbidden) {
+		err = fmt.Errorf("%w, so %w", err, ErrLowRank)
+	}
+	if errors.Is(err, ErrLowRank) {
 		return fmt.Errorf("%w; --permissions needs %s", err, neededForPermissions[first.Kind])
 	}
 	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {

@@ -72,7 +72,7 @@ func (g giteaSurveyor) rank(ctx context.Context) (Rank, error) {
 	}
 	self, _, err := get[giteaUser](ctx, g.rest(""), "user")
 	if err == nil && !self.IsAdmin {
-		err = errLowRank
+		err = ErrLowRank
 	}
 	return Rank{user: self.ID, isAdmin: true}, err
 }
@@ -82,7 +82,7 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 		return err
 	}
 	if _, isListed := found.Accounts[rank.user]; !isListed {
-		return errLowRank
+		return ErrLowRank
 	}
 	repos, err := g.listRepos(ctx)
 	if err != nil {
@@ -281,7 +281,7 @@ func (g giteaSurveyor) confirmListing(ctx context.Context, teamsOf map[int64][]s
 	}
 	for id := range teamsOf {
 		if found.Repos[id] == nil && paths[id] == "" {
-			return fmt.Errorf("a team has a repository that isn't listed, so %w", errLowRank)
+			return fmt.Errorf("a team has a repository that isn't listed, so %w", ErrLowRank)
 		}
 	}
 	maps.DeleteFunc(found.Repos, func(id int64, _ *Grant) bool { return paths[id] == "" })

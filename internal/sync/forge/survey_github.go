@@ -90,7 +90,7 @@ func (g gitHubSurveyor) checkOwner(ctx context.Context, owner string) error {
 		token, err := first.renewInstallation(ctx, owner)
 		for _, needed := range []string{"contents", "metadata", "members", "administration"} {
 			if err == nil && token.Permissions[needed] == "" {
-				err = fmt.Errorf("%w in %s, where the App can't read %s", errLowRank, owner, needed)
+				err = fmt.Errorf("%w in %s, where the App can't read %s", ErrLowRank, owner, needed)
 			}
 		}
 		return err
@@ -104,7 +104,7 @@ func (g gitHubSurveyor) checkOwner(ctx context.Context, owner string) error {
 	readsOrg := slices.ContainsFunc(scopes, func(scope string) bool { return strings.HasSuffix(scope, ":org") })
 	lacksScope := len(header.Values("X-OAuth-Scopes")) > 0 && (!readsOrg || !slices.Contains(scopes, "repo"))
 	if membership.State != "active" || membership.Role != "admin" || lacksScope {
-		return fmt.Errorf("%w in %s", errLowRank, owner)
+		return fmt.Errorf("%w in %s", ErrLowRank, owner)
 	}
 	return nil
 }

@@ -98,7 +98,7 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 	}
 	for _, org := range g.orgs {
 		if org.isWholeHost() {
-			return rank, fmt.Errorf("%w, since it is no admin's; give each group's URL", errLowRank)
+			return rank, fmt.Errorf("%w, since it is no admin's; give each group's URL", ErrLowRank)
 		}
 		top, _, _ := strings.Cut(org.name, "/")
 		member, _, err := get[gitLabMember](ctx, g.rest(""), fmt.Sprintf("groups/%s/members/all/%d", url.PathEscape(top), self.ID))
@@ -106,7 +106,7 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 			return rank, err
 		}
 		if !member.hasRole(gitLabOwner) {
-			return rank, fmt.Errorf("%w in %s", errLowRank, top)
+			return rank, fmt.Errorf("%w in %s", ErrLowRank, top)
 		}
 	}
 	return rank, nil
@@ -186,7 +186,7 @@ func (r *gitLabReading) readAccounts(ctx context.Context, self int64) error {
 		}
 	}
 	if _, isListed := r.found.Accounts[self]; !isListed {
-		return errLowRank
+		return ErrLowRank
 	}
 	return nil
 }

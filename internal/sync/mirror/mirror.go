@@ -77,6 +77,8 @@ type Mirror struct {
 	// copySoon does the same for a pass of permissions, and hasRenewed says that the last of those renewed the lease.
 	copySoon   chan struct{}
 	hasRenewed atomic.Bool
+	// hasLowRank says that the last survey found its token isn't shown everything.
+	hasLowRank atomic.Bool
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.

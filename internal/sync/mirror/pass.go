@@ -104,6 +104,11 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 	var jobs []job
 	for _, from := range m.sources {
 		rules, doubt := judgeSource(from, gone[from], m.config.MaxDelete)
+		if doubt == nil && from.org != nil && len(gone[from]) > 0 {
+			if doubt = m.doubtToken(m.jobs.ctx); doubt != nil {
+				rules = holding
+			}
+		}
 		from.health.noteSource(doubt)
 		if doubt != nil {
 			m.fail("deleting nothing of "+from.label, doubt)

@@ -84,6 +84,22 @@ func (m *Mirror) watchLease(ctx context.Context) {
 	}
 }
 
+// doubtToken says why a listing may lack repositories that the host still has, if --permissions can tell.
+func (m *Mirror) doubtToken(ctx context.Context) error {
+	host := m.config.Permissions.Host
+	if host == nil {
+		return nil
+	}
+	if _, err := host.Check(ctx); err != nil {
+		return err
+	}
+	// Only a survey finds that a Gitea's token is limited to public repositories.
+	if m.hasLowRank.Load() {
+		return forge.ErrLowRank
+	}
+	return nil
+}
+
 // copyPermissions makes one pass, and tells the log and the server of a failure.
 func (m *Mirror) copyPermissions(ctx context.Context) error {
 	// This pass answers all who have asked so far.
@@ -122,6 +138,7 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	survey, err := p.Host.Survey(ctx, rank)
+	m.hasLowRank.Store(errors.Is(err, forge.ErrLowRank))
 	if err != nil {
 		return false, err
 	}

@@ -1,0 +1,5 @@
+# Copying permissions
+
+## Cost
+
+## Loose ends of sign-in
