@@ -146,7 +146,7 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 			return err
 		}
 		f.change(func() { f.members[r] = true })
-		err := r.queued.Until(ctx, r.isChoked)
+		err := r.backedUp.Until(ctx, r.isChoked)
 		f.change(func() { delete(f.members, r) })
 		if err != nil {
 			return err

@@ -31,15 +31,17 @@ func (f *feed) keepMerging(ctx context.Context) {
 	}
 }
 
-// offerMerge wakes one of the replica's mergers, if one is free and may find work.
+// offerMerge starts one of the replica's mergers, if one is free and may find work.
 func (r *replica) offerMerge(now time.Time) {
-	if !r.engine.Stats().Merging && now.Before(r.nextIdleLook) {
+	if r.freeMergers.Load() == 0 || !r.engine.Stats().Merging && now.Before(r.nextIdleLook) {
 		return
 	}
 	r.nextIdleLook = now.Add(jitter(min(idleMergeEvery, r.feed.CheckpointEvery)))
-	select {
-	case r.mergeOffers <- struct{}{}:
-	default:
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() == nil {
+		r.freeMergers.Add(-1)
+		r.start(r.merge)
 	}
 }
 
@@ -48,21 +50,15 @@ func (r *replica) mergeUrgency() float64 {
 	return float64(r.engine.Stats().Segments-calmSegments) / (urgentSegments - calmSegments)
 }
 
-// merge is one of a replica's mergers.
+// merge works until nothing is due.
 func (r *replica) merge() {
+	defer r.freeMergers.Add(1)
 	ctx := sched.WithUrgency(r.ctx, r.mergeUrgency)
-	for {
-		select {
-		case <-r.mergeOffers:
-		case <-r.ctx.Done():
-			return
-		}
-		for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
-			r.attempt("merge", func() (err error) {
-				worked, err = r.engine.Maintain(ctx)
-				worked = worked && err == nil
-				return err
-			})
-		}
+	for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
+		r.attempt("merge", func() (err error) {
+			worked, err = r.engine.Maintain(ctx)
+			worked = worked && err == nil
+			return err
+		})
 	}
 }

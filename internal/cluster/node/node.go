@@ -26,6 +26,7 @@ import (
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/base/workers"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/access"
@@ -74,6 +75,8 @@ type Node struct {
 	// delivered holds the slices that came with the log, until they are staged.
 	delivered *lru.Cache[wire.SliceKey, []byte]
 	readers   *readerCache
+	// workers stage, apply and merge for all replicas.
+	workers *workers.Pool
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
@@ -109,6 +112,7 @@ func New(config Config) *Node {
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
 	n.cuts = semaphore.NewWeighted(1)
+	n.workers = workers.NewPool(2 * smallStages)
 	n.probe.WhenCalm = calmProbeEvery
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
@@ -130,6 +134,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	defer stopProbe()
+	defer n.workers.Close()
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)

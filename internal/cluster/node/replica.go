@@ -38,11 +38,10 @@ type replica struct {
 	proved atomic.Bool
 	// cold is set while it is being warmed, and neither answers nor reports: see warm.go.
 	cold atomic.Bool
-	// moved fires when a step is queued or applied. Most steps bring a replica nothing and aren't queued, so
-	// applySteps sleeps on queued, which fires only for a step that is.
-	moved, queued wait.Signal
-	// mergeOffers wakes a merger. nextIdleLook belongs to keepMerging.
-	mergeOffers  chan struct{}
+	// moved fires when a step is received or applied, and backedUp when one is queued behind many others.
+	moved, backedUp wait.Signal
+	// freeMergers counts the merges that may yet be begun. They and nextIdleLook are taken only by keepMerging.
+	freeMergers  atomic.Int32
 	nextIdleLook time.Time
 	// behindSince is when a request first found it behind, or nil if the last one didn't.
 	behindSince atomic.Pointer[time.Time]
@@ -63,6 +62,8 @@ type replica struct {
 	pending, unstaged map[uint64]*staging
 	steps             []step
 	obstacles         map[*obstacle]bool
+	// applying says that a goroutine will take the steps. Most entries bring a replica nothing, and make no step.
+	applying bool
 }
 
 type step struct {
@@ -73,7 +74,6 @@ type step struct {
 func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 	r := &replica{host: h, engine: engine, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
-	r.mergeOffers = make(chan struct{})
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
 	at := engine.Position()
@@ -91,14 +91,12 @@ func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.applySteps, r.warmUp, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
+	for _, task := range []func(){r.warmUp, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}
-	for range mergers {
-		r.tasks.Go(r.merge)
-	}
+	r.freeMergers.Store(mergers)
 	r.fail(r.feed.serve(r.ctx, r))
-	r.mu.Lock() // Waits out a receive, which may start tasks.
+	r.mu.Lock() // Waits out a receive or an offer to merge, which may start tasks.
 	r.steps = nil
 	r.mu.Unlock()
 	r.tasks.Wait()
@@ -162,10 +160,30 @@ func (r *replica) receive(u update) {
 	if passed {
 		r.applied.Store(u.Epoch)
 	} else {
-		r.steps = append(r.steps, next)
-		r.queued.Fire()
+		r.queue(next)
 	}
 	r.moved.Fire()
+}
+
+// queue has a step applied after those before it. The caller holds mu.
+func (r *replica) queue(next step) {
+	r.steps = append(r.steps, next)
+	if !r.applying {
+		r.applying = true
+		r.start(r.applySteps)
+	}
+	if r.backlog() >= maxBacklog {
+		r.backedUp.Fire()
+	}
+}
+
+// start is tasks.Go for the short tasks that every push brings. The caller is a task, or holds mu and has seen that the replica isn't retired.
+func (r *replica) start(task func()) {
+	r.tasks.Add(1)
+	r.feed.workers.Go(func() {
+		defer r.tasks.Done()
+		task()
+	})
 }
 
 // backlog returns how many steps wait.
@@ -183,21 +201,23 @@ func (r *replica) isChoked() bool {
 	return r.backlog() >= maxBacklog && r.engine.IsFull()
 }
 
+// applySteps returns when none is left, or the replica is retired.
 func (r *replica) applySteps() {
-	for r.queued.Until(r.ctx, func() bool { return r.received.Load() > r.applied.Load() }) == nil {
-		r.mu.Lock()
-		steps := r.steps
-		r.steps = nil
-		r.mu.Unlock()
-		if r.ctx.Err() != nil {
-			return
-		}
+	for steps := r.takeSteps(); len(steps) > 0; steps = r.takeSteps() {
 		for _, s := range steps {
 			if !r.apply(s) {
 				return
 			}
 		}
 	}
+}
+
+func (r *replica) takeSteps() []step {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	steps := r.steps
+	r.steps, r.applying = nil, len(steps) > 0
+	return steps
 }
 
 // apply is the point at which a published push becomes visible on this replica.

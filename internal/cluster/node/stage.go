@@ -95,7 +95,7 @@ func (r *replica) stage(pushes []*wire.Push) {
 		}
 	}
 	for _, shares := range small {
-		r.tasks.Go(func() { r.stageBundle(r.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
+		r.start(func() { r.stageBundle(r.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/workers"
 )
 
 // lineWait is the longest that a call waits behind others. A usual packet's calls take less together.
@@ -12,7 +14,7 @@ const lineWait = 3 * time.Millisecond
 // line runs jobs one after another on one goroutine. That wakes no second thread, and each job finds in the processor's
 // cache what the last one read. If the line hasn't emptied within lineWait, all that wait get goroutines of their own.
 type line struct {
-	workers *workers
+	workers *workers.Pool
 
 	mu      sync.Mutex
 	waiting []func()
@@ -30,7 +32,7 @@ func (l *line) add(job func()) {
 	if !l.served {
 		l.served = true
 		round := l.round
-		l.workers.spawn(func() { l.serve(job, round) })
+		l.workers.Go(func() { l.serve(job, round) })
 		return
 	}
 	l.waiting = append(l.waiting, job)
@@ -71,7 +73,7 @@ func (l *line) disband() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, job := range l.waiting {
-		l.workers.spawn(job)
+		l.workers.Go(job)
 	}
 	l.waiting, l.served = nil, false
 	l.round++

@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/workers"
 )
 
 func TestJobsInALineTakeTurnsButWaitOnlyBriefly(t *testing.T) {
 	const ms = time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		l := line{workers: &workers{jobs: make(chan func()), done: t.Context().Done()}}
+		l := line{workers: workers.NewPool(maxIdle)}
+		defer l.workers.Close()
 		// starts returns when each of some jobs begins, which come together.
 		starts := func(lengths ...time.Duration) []time.Duration {
 			defer synctest.Wait()

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/workers"
 )
 
 // A message travels as frames: its kind (1 byte), its call's id (4), how many of
@@ -54,7 +56,7 @@ type outgoing struct {
 // link is one end of a connection.
 type link struct {
 	conn    io.ReadWriteCloser
-	workers *workers
+	workers *workers.Pool
 	pulse
 	// closed is closed after cause is set.
 	closed    chan struct{}
@@ -72,14 +74,14 @@ type link struct {
 }
 
 func newLink(conn io.ReadWriteCloser, engaged func(spokeLast bool) bool) *link {
-	closed := make(chan struct{})
-	return &link{conn: conn, pulse: pulse{engaged: engaged}, closed: closed, workers: &workers{jobs: make(chan func()), done: closed}}
+	return &link{conn: conn, pulse: pulse{engaged: engaged}, closed: make(chan struct{}), workers: workers.NewPool(maxIdle)}
 }
 
 func (l *link) close(cause error) {
 	l.closeOnce.Do(func() {
 		l.cause = cause
 		close(l.closed)
+		l.workers.Close()
 		_ = l.conn.Close()
 	})
 }
@@ -87,7 +89,7 @@ func (l *link) close(cause error) {
 // post queues a message, and never waits.
 func (l *link) post(m outgoing) {
 	if l.enqueue(m) {
-		l.workers.spawn(l.flush)
+		l.workers.Go(l.flush)
 	}
 }
 

@@ -3,7 +3,6 @@ package mux
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -49,41 +48,4 @@ func encode(prefix int, m Message) (*buffer, error) {
 	b := newBuffer(size)
 	_, err := m.MarshalToSizedBufferVT(b.bytes[prefix:])
 	return b, err
-}
-
-// workers runs jobs on goroutines whose stacks have already grown.
-type workers struct {
-	jobs chan func()
-	idle atomic.Int32
-	// done ends the idle ones.
-	done <-chan struct{}
-}
-
-// spawn is the go statement.
-func (w *workers) spawn(job func()) {
-	select {
-	case w.jobs <- job:
-	default:
-		go w.work(job)
-	}
-}
-
-func (w *workers) work(job func()) {
-	for job != nil {
-		job()
-		job = w.next()
-	}
-}
-
-func (w *workers) next() func() {
-	defer w.idle.Add(-1)
-	if w.idle.Add(1) > maxIdle {
-		return nil
-	}
-	select {
-	case job := <-w.jobs:
-		return job
-	case <-w.done:
-		return nil
-	}
 }

@@ -123,7 +123,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		if k == kindHeldRequest && c.inTurn {
 			c.line.add(job)
 		} else {
-			c.link.workers.spawn(job)
+			c.link.workers.Go(job)
 		}
 	}
 }
