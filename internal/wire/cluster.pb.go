@@ -3623,6 +3623,8 @@ type NodeReport struct {
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// The free space on its disk, unless that couldn't be read.
 	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	// About how many more bytes its tables may take, unless that has no limit.
+	TableRoom *uint64 `protobuf:"varint,230,opt,name=table_room,json=tableRoom,proto3,oneof" json:"table_room,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -3700,6 +3702,13 @@ func (x *NodeReport) GetVersion() string {
 func (x *NodeReport) GetFreeBytes() uint64 {
 	if x != nil && x.FreeBytes != nil {
 		return *x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetTableRoom() uint64 {
+	if x != nil && x.TableRoom != nil {
+		return *x.TableRoom
 	}
 	return 0
 }
@@ -5054,7 +5063,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xb9\x02\n" +
+	"standingIn\"\xed\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5064,12 +5073,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
-	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1d\n" +
+	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12#\n" +
+	"\n" +
+	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
-	"\v_free_bytes\"\xe5\x03\n" +
+	"\v_free_bytesB\r\n" +
+	"\v_table_room\"\xe5\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +

@@ -143,6 +143,7 @@ type replica struct {
 	barrier barrier
 	queue   queue
 	room    room
+	tables  tableRoom
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.

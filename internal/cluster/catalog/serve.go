@@ -291,7 +291,7 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.checkStored(ctx, cmd); err != nil {
 		return nil, err
 	}
-	return r.queue.submit(ctx, cmd)
+	return r.submitWithinTables(ctx, cmd)
 }
 
 // earlierResult lets a follower answer the hedge of a command that has landed. The leader
@@ -335,8 +335,10 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format}
 			}
 			l.Report(now, report)
+			r.tables.note(now, report)
 		}
 	})
+	r.reviewTables(time.Now())
 	if len(feeders.Addresses) == 0 && r.stale() {
 		return nil, errNotLeader // The gateways may be calling another that stands in.
 	}

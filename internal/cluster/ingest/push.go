@@ -53,6 +53,7 @@ type push struct {
 	changes    tree.Changes
 	references *references
 	paths      *pathWeight
+	growth     *tableGrowth
 	out        *output
 	// occupied holds the shards of the stored files that were read, and of the push's.
 	occupied roaring.Bitmap
@@ -78,6 +79,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.Slicing()),
+		growth:     newTableGrowth(before.Cluster.Slicing()),
 	}
 	p.references.damaged = before.Damaged
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
@@ -172,6 +174,10 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	ctx, cancel := context.WithTimeout(ctx, limits.PushLandTime)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
+	// Deleting is the way out of full shards, and healing brings back only what they had.
+	if p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
+		cmd.Growth = &p.growth.bound
+	}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
 	ctx, abandon := context.WithCancelCause(ctx)
@@ -356,6 +362,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		p.sameBlobs += count(f.sameBlob)
 		if !f.unchanged {
 			p.adds++
+			p.growth.add(f)
 			if p.storing() {
 				if err := p.out.add(f); err != nil {
 					return err
@@ -396,6 +403,7 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 			return nil
 		}
 		p.removes++
+		p.growth.remove(old)
 		if !p.storing() {
 			return nil
 		}

@@ -62,6 +62,8 @@ type Config struct {
 	ScrubEvery time.Duration
 	// Cores is its share of its machine's cores. Zero stands for all that Go uses.
 	Cores float64
+	// TableLimit is the memory that its replicas' tables may take before pushes are refused. Zero sets no limit.
+	TableLimit uint64
 }
 
 // Node is a shard process.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const longPathCount, longPathLen = 300, 4000
@@ -56,19 +56,34 @@ func TestLongPathsStayOutOfARunsTables(t *testing.T) {
 	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:/f000[78]/", member(1)))
 }
 
-func TestTheFilesOfManyRepositoriesDoNotAddUpInMemory(t *testing.T) {
-	knownbug.Expect(t, "a shard process keeps a row for each stored file in memory, and nothing limits their number")
-	w := newWorld(t, 1)
-	tablesAfter := func(repos uint32) int64 {
-		for repo := range repos {
-			w.push(1+repo, numbered(2000, "alpha"))
+// The catalog refuses a push by these prices, so that shards' tables stay within their limit.
+func TestTablesGrowByNoMoreThanAPushIsCharged(t *testing.T) {
+	t.Parallel()
+	const count, fixedBytes = 3000, 8 << 10
+	for name, file := range map[string]func(n int) (path, content string){
+		"tiny files":    func(n int) (string, string) { return fmt.Sprint(n, ".go"), fmt.Sprint(n) },
+		"one content":   func(n int) (string, string) { return fmt.Sprint("src/file", n), "alpha\n" },
+		"longest paths": func(n int) (string, string) { return fmt.Sprintf("%0256d", n), fmt.Sprint(n) },
+		"many blocks":   func(n int) (string, string) { return fmt.Sprint(n), strings.Repeat(fmt.Sprintln("alpha", n), 310) },
+	} {
+		w, files, removals := newWorld(t, 1), map[string]string{}, map[string]string{}
+		var toAdd, toRemove uint64
+		for n := range count {
+			path, content := file(n)
+			files[path], removals[path] = content, deleted
+			toAdd, toRemove = toAdd+limits.TableBytesToAdd(len(path), len(content)), toRemove+limits.TableBytesToRemove(len(path))
 		}
+		w.setWord(1, access.Private(1).With(true, true))
+		w.push(1, files)
+		added := w.shards[0].Stats().TableBytes
+		require.LessOrEqual(t, added, toAdd+fixedBytes, name)
+		require.Greater(t, added, toAdd/3, name)
+		w.push(1, removals)
+		require.LessOrEqual(t, w.shards[0].Stats().TableBytes, added+toRemove+fixedBytes, name)
+		w.expire()
 		w.settle(w.shards[0])
-		tables, err := os.Stat(fileOf(t, w.checkpoint(w.shards[0]), "*.loc"))
-		require.NoError(t, err)
-		return tables.Size()
+		require.Zero(t, w.shards[0].Stats().TableBytes, name)
 	}
-	require.Greater(t, 2*tablesAfter(1), tablesAfter(10))
 }
 
 func TestABadLongPathIsDamage(t *testing.T) {

@@ -174,6 +174,7 @@ func newVersion(contents []content, runs []run) *version {
 	}
 	for _, c := range contents {
 		v.stats.Blobs += uint64(c.Len())
+		v.stats.TableBytes += c.Segment.TableBytes()
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if !c.onDisk {
 			v.unwritten += c.Size()
@@ -182,6 +183,9 @@ func newVersion(contents []content, runs []run) *version {
 			v.outdated = true
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
+	}
+	for _, r := range runs {
+		v.stats.TableBytes += r.Run.TableBytes()
 	}
 	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v

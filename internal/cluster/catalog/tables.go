@@ -1,0 +1,204 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// reviewTablesEvery is a few reports long.
+	reviewTablesEvery = time.Second
+	// reportedAfter a push is published, its shards have applied it and said so.
+	reportedAfter = 5 * time.Second
+	// A process that has been silent for forgetTablesAfter limits no push. By then its replicas are built elsewhere.
+	forgetTablesAfter = 10 * time.Minute
+)
+
+// tableRoom keeps pushes from filling a shard process's memory with the tables in which it has a row for each file.
+//
+// Processes report the room that they have left. A push says how much it may add, and is promised that from when it is
+// admitted until reports must include it. So many pushes at once can't each take the same room. Only the leader admits
+// pushes, and none of this is in the log: a new leader knows nothing of the pushes that are pending as it begins.
+//
+// The zero tableRoom is ready for use.
+type tableRoom struct {
+	mu        sync.Mutex
+	processes map[string]processRoom
+	promises  map[string]*promise // by the command's id
+	// promised is the sum of the promises. least is the least room of any process, and for each shard of any.
+	promised, least growth
+	reviewed        time.Time
+}
+
+// growth is bytes of tables: on all shards together, and on any one.
+type growth struct{ total, perShard uint64 }
+
+func (g growth) plus(other growth) growth {
+	return growth{g.total + other.total, g.perShard + other.perShard}
+}
+
+// fitsIn needs only one bound to hold. A small push is bounded best by its total, and a large one by its share.
+func (g growth) fitsIn(room growth) bool { return g.total <= room.total || g.perShard <= room.perShard }
+
+type processRoom struct {
+	room   growth
+	shards []uint32
+	heard  time.Time
+}
+
+type promise struct {
+	growth
+	// submits counts the calls that wait for its command.
+	submits int
+	// repo and number name the push, if it is known to have landed.
+	repo   uint32
+	number uint64
+	// lastPending is when it was last known not to be published.
+	lastPending time.Time
+}
+
+func (t *tableRoom) note(now time.Time, report *wire.NodeReport) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if report.TableRoom == nil || len(report.Replicas) == 0 {
+		delete(t.processes, report.Node.Name)
+		return
+	}
+	shards := t.processes[report.Node.Name].shards[:0]
+	for _, replica := range report.Replicas {
+		shards = append(shards, replica.Shard)
+	}
+	if t.processes == nil {
+		t.processes = map[string]processRoom{}
+	}
+	room := growth{*report.TableRoom, *report.TableRoom / uint64(len(shards))}
+	t.processes[report.Node.Name] = processRoom{room, shards, now}
+	t.least = growth{min(t.least.total, room.total), min(t.least.perShard, room.perShard)}
+}
+
+// admit promises a command its growth, unless it refuses it. The caller must then call settle. A retry of a command gets no second promise.
+func (t *tableRoom) admit(now time.Time, id []byte, wanted growth, touched func() *roaring.Bitmap) *wire.Refusal {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.promises[string(id)]; p != nil {
+		p.submits++
+		return nil
+	}
+	if all := t.promised.plus(wanted); !all.fitsIn(t.least) {
+		shards := touched()
+		if !t.hasRoom(wanted, shards) {
+			return &wire.Refusal{
+				Code: api.CodeTooLarge, Message: "the shards lack the memory to keep track of more files",
+				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",
+			}
+		}
+		if !t.hasRoom(all, shards) {
+			return &wire.Refusal{
+				Code: api.CodeUnavailable, Message: "the shards may lack the memory for this push's files, beside those that they are indexing",
+				Hint: "Nothing has changed. Try again in a minute.",
+			}
+		}
+	}
+	if t.promises == nil {
+		t.promises = map[string]*promise{}
+	}
+	t.promises[string(id)] = &promise{growth: wanted, submits: 1, lastPending: now}
+	t.promised = t.promised.plus(wanted)
+	return nil
+}
+
+func (t *tableRoom) hasRoom(wanted growth, touched *roaring.Bitmap) bool {
+	for _, p := range t.processes {
+		if !wanted.fitsIn(p.room) && slices.ContainsFunc(p.shards, touched.Contains) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle takes the outcome of an admitted command. With no result, it may yet land.
+func (t *tableRoom) settle(now time.Time, id []byte, result *wire.Result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.promises[string(id)]
+	p.submits, p.lastPending = p.submits-1, now
+	if result.GetPushNumber() != 0 {
+		p.repo, p.number = result.Repo, result.PushNumber
+	}
+}
+
+// isDue reports whether the caller should review. Each report asks, so that is about every reviewTablesEvery.
+func (t *tableRoom) isDue(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.reviewed) < reviewTablesEvery {
+		return false
+	}
+	t.reviewed = now
+	return true
+}
+
+// review ends the promises that reports now cover, and forgets silent processes.
+func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.promised = growth{}
+	for id, p := range t.promises {
+		isItsPush := func(push *state.Pending) bool { return push.Commit.Number == p.number }
+		if p.submits > 0 || slices.ContainsFunc(pending[p.repo], isItsPush) {
+			p.lastPending = now
+		}
+		if now.Sub(p.lastPending) >= reportedAfter {
+			delete(t.promises, id)
+			continue
+		}
+		t.promised = t.promised.plus(p.growth)
+	}
+	maps.DeleteFunc(t.processes, func(_ string, p processRoom) bool { return now.Sub(p.heard) >= forgetTablesAfter })
+	t.least = growth{math.MaxUint64, math.MaxUint64}
+	for _, p := range t.processes {
+		t.least = growth{min(t.least.total, p.room.total), min(t.least.perShard, p.room.perShard)}
+	}
+}
+
+func (r *replica) reviewTables(now time.Time) {
+	if !r.tables.isDue(now) {
+		return
+	}
+	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
+		r.tables.review(now, v.Pending())
+		return nil
+	})
+}
+
+// submitWithinTables queues a command, unless it is a push that shards have no room for.
+func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (result *wire.Result, err error) {
+	wanted := growth{cmd.Growth.GetTotal(), cmd.Growth.GetPerShard()}
+	cmd.Growth = nil
+	if wanted.total == 0 {
+		return r.queue.submit(ctx, cmd)
+	}
+	r.reviewTables(time.Now())
+	touched := func() *roaring.Bitmap {
+		return sharding.Set(cmd.GetAccept().GetShards()).In(r.state.Meta().Cluster.Live())
+	}
+	if refusal := r.tables.admit(time.Now(), cmd.Id, wanted, touched); refusal != nil {
+		if landed, err := r.earlierResult(cmd.Id); err == nil { // An earlier leader took it.
+			return landed, nil
+		}
+		return &wire.Result{Refusal: refusal}, nil
+	}
+	defer func() { r.tables.settle(time.Now(), cmd.Id, result) }()
+	return r.queue.submit(ctx, cmd)
+}

@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// twoProcesses has one with shards 0 and 1, and one with 2 and 3.
+type twoProcesses struct {
+	tableRoom
+	now time.Time
+}
+
+func (p *twoProcesses) report(first, second uint64) {
+	for i, room := range []uint64{first, second} {
+		p.note(p.now, &wire.NodeReport{
+			Node: &wire.Node{Name: string(rune('a' + i))}, TableRoom: &room, Replicas: []*wire.ReplicaReport{{Shard: uint32(2 * i)}, {Shard: uint32(2*i + 1)}},
+		})
+	}
+	p.review(p.now, nil)
+}
+
+// ask returns the code of the refusal, if there is one.
+func (p *twoProcesses) ask(id string, wanted growth, shards ...uint32) string {
+	return p.admit(p.now, []byte(id), wanted, func() *roaring.Bitmap { return roaring.BitmapOf(shards...) }).GetCode()
+}
+
+func TestAPushIsRefusedOnlyForAProcessThatItTouches(t *testing.T) {
+	for name, c := range map[string]struct {
+		wanted growth
+		shards []uint32
+		code   string
+	}{
+		"spread over all":                {growth{2000, 500}, []uint32{0, 1, 2, 3}, ""},
+		"a little more":                  {growth{2004, 501}, []uint32{0, 1, 2, 3}, api.CodeTooLarge},
+		"all on one shard":               {growth{1000, 1000}, []uint32{1}, ""},
+		"too much for that":              {growth{1001, 1001}, []uint32{1}, api.CodeTooLarge},
+		"only for the process with more": {growth{5000, 5000}, []uint32{3}, ""},
+	} {
+		var p twoProcesses
+		p.report(1000, 9000)
+		require.Equal(t, c.code, p.ask("push", c.wanted, c.shards...), name)
+	}
+}
+
+func TestPushesAtOnceCannotTakeTheSameRoom(t *testing.T) {
+	p, wanted := twoProcesses{now: time.Unix(1, 0)}, growth{600, 600}
+	p.report(1000, 1000)
+	require.Empty(t, p.ask("first", wanted, 0))
+	require.Empty(t, p.ask("first", wanted, 0), "a retry")
+	p.settle(p.now, []byte("first"), nil)
+	p.now = p.now.Add(time.Minute)
+	p.review(p.now, nil)
+	require.Equal(t, api.CodeUnavailable, p.ask("second", wanted, 0), "while the first is on its way")
+
+	p.settle(p.now, []byte("first"), &wire.Result{Repo: 7, PushNumber: 3})
+	p.now = p.now.Add(time.Minute)
+	p.review(p.now, map[uint32][]*state.Pending{7: {{PushRow: &wire.PushRow{Commit: &wire.Commit{Number: 3}}}}})
+	require.Equal(t, api.CodeUnavailable, p.ask("second", wanted, 0), "while it is pending")
+	p.now = p.now.Add(reportedAfter / 2)
+	p.review(p.now, nil)
+	require.Equal(t, api.CodeUnavailable, p.ask("second", wanted, 0), "until it is in the reports")
+
+	p.now = p.now.Add(reportedAfter)
+	p.report(400, 1000)
+	require.Equal(t, api.CodeTooLarge, p.ask("second", wanted, 0))
+	require.Empty(t, p.ask("third", growth{400, 400}, 0))
+}
+
+func TestAProcessThatIsGoneLimitsNoPush(t *testing.T) {
+	var p twoProcesses
+	p.report(0, 0)
+	require.Equal(t, api.CodeTooLarge, p.ask("push", growth{1, 1}, 0))
+	p.review(p.now.Add(forgetTablesAfter), nil)
+	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
