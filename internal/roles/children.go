@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/pflag"
 
@@ -103,14 +102,7 @@ func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args = append(args, "--zone", f.nextZone("shard"), "--weight", fmt.Sprint(f.weight/float64(siblings)))
 	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))
-	if siblings >= runtime.GOMAXPROCS(0) {
-		f.children[len(f.children)-1].TimerSlack = smallShardSlack
-	}
 }
-
-// smallShardSlack is for a shard process with a core or less. After each system call, Go's monitor thread polls as often as the
-// kernel lets it, which takes up to a tenth of such a process's CPU. A larger process needs that, to go on while many reads wait for the disk.
-const smallShardSlack = 250 * time.Microsecond
 
 func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}

@@ -30,8 +30,6 @@ func (s *Supervisor) runOnce(stop context.Context, child *Child, env []string, o
 	// Linux's parent-death signal comes when the thread that forked ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	procattr.SetTimerSlack(child.TimerSlack)
-	defer procattr.SetTimerSlack(0)
 	cmd := exec.CommandContext(stop, child.Args[0], child.Args[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = env, output, output, []*os.File{s.Lock}
 	if child.Listener != nil {

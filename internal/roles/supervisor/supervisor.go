@@ -37,8 +37,6 @@ type Child struct {
 	Env  []string `json:"-"`
 	// RestartEnv is added to Env for every start but the first.
 	RestartEnv []string `json:"-"`
-	// TimerSlack, if set, is how late the kernel may end each of its sleeps. A process can't set that for Go's own threads.
-	TimerSlack time.Duration `json:"-"`
 	// Listener, if set, is a listening socket that the child inherits as ListenerFD. No other program can take its port between two runs.
 	Listener *os.File `json:"-"`
 }
