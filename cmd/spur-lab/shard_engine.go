@@ -18,7 +18,7 @@ type engineFlags struct {
 	source
 	terms, typed, answers, profile string
 	seed                           uint64
-	count, warmUp, rounds          int
+	count, warmUp, rounds, slowest int
 	cacheMiB                       int64
 	large, check                   bool
 }
@@ -34,14 +34,15 @@ func shardEngineCommand() *cobra.Command {
 	flags.Uint64Var(&f.seed, "seed", 1, "for the queries")
 	flags.BoolVar(&f.large, "large-reader", false, "ask them all as the large reader")
 	flags.IntVar(&f.rounds, "rounds", 1, "how often to time them")
+	flags.IntVar(&f.slowest, "slowest", 0, "time and profile only so many of the slowest queries, and list them")
 	flags.Int64Var(&f.cacheMiB, "cache-mib", 0, "the most memory, in `MiB`, that the cache takes (default: what is spare)")
 	flags.IntVar(&f.warmUp, "warm-up", 0, "fill the cache with so many other queries, to count reads (default: with the timed ones)")
 	flags.StringVar(&f.answers, "answers", "", "a `file` of digests of the answers, which is written if it is absent")
 	flags.BoolVar(&f.check, "check", true, "compare the answers with that file's")
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile of the timed queries to this `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if f.count < 1 || f.rounds < 1 || f.warmUp < 0 || f.cacheMiB < 0 {
-			return errors.New("--queries and --rounds must be at least 1, and --warm-up and --cache-mib can't be negative")
+		if f.count < 1 || f.rounds < 1 || f.warmUp < 0 || f.slowest < 0 || f.cacheMiB < 0 {
+			return errors.New("--queries and --rounds must be at least 1, and --warm-up, --slowest and --cache-mib can't be negative")
 		}
 		timed, others, err := f.queries(cmd)
 		if err != nil {
@@ -125,6 +126,15 @@ func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed
 }
 
 func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, timed []oneshard.Query, references []oneshard.Reference) error {
+	if f.slowest > 0 {
+		all, err := engine.Time(cmd.Context(), timed, references)
+		if err != nil {
+			return err
+		}
+		slowest := all.Slowest(f.slowest)
+		all.List(cmd.OutOrStdout(), slowest)
+		timed, references = pickFrom(timed, slowest), pickFrom(references, slowest)
+	}
 	if f.profile != "" {
 		file, err := os.Create(f.profile)
 		if err != nil {
@@ -144,4 +154,11 @@ func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, ti
 		timing.Print(cmd.OutOrStdout())
 	}
 	return nil
+}
+
+func pickFrom[T any](all []T, indexes []int) (picked []T) {
+	for _, i := range indexes {
+		picked = append(picked, all[i])
+	}
+	return picked
 }

@@ -1,10 +1,12 @@
 package oneshard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +19,8 @@ import (
 type Timing struct {
 	// answers have the CPU time of the searching thread as their waits.
 	answers []Answer
+	// hits counts each query's pieces of pages from the cache.
+	hits []uint64
 	// process is the CPU time of all threads, and so includes the collector's.
 	process     time.Duration
 	disk        disk.Meter
@@ -49,6 +53,7 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 			return nil, fmt.Errorf("searching for %q: %w", q, err)
 		}
 		t.answers[i] = Answer{Query: q, Wait: cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began, VerifiedBytes: found.Work.VerifiedBytes}
+		t.hits = append(t.hits, run.Disk.Hits)
 		t.disk.Reads += run.Disk.Reads
 		t.disk.Hits += run.Disk.Hits
 	}
@@ -69,4 +74,22 @@ func (t *Timing) Print(w io.Writer) {
 	n := float64(len(t.answers))
 	fmt.Fprintf(w, "for each query: %.3f ms of CPU, %.3f with the collector's; %.1f reads, %.0f from the cache; %.0f allocations\n",
 		1e3*thread.Seconds()/n, 1e3*t.process.Seconds()/n, float64(t.disk.Reads)/n, float64(t.disk.Hits)/n, float64(t.allocations)/n)
+}
+
+// Slowest returns the indexes of up to so many queries, the slowest first.
+func (t *Timing) Slowest(count int) []int {
+	indexes := make([]int, len(t.answers))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(t.answers[b].Wait, t.answers[a].Wait) })
+	return indexes[:min(count, len(indexes))]
+}
+
+// List writes what each of some queries took.
+func (t *Timing) List(w io.Writer, indexes []int) {
+	for _, i := range indexes {
+		answer := t.answers[i]
+		fmt.Fprintf(w, "%7.2f ms %6d KB verified %6d from the cache  %s\n", 1e3*answer.Wait.Seconds(), answer.VerifiedBytes>>10, t.hits[i], answer.Query)
+	}
 }
