@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+
+	"github.com/spur-search/spur/internal/base/prefetch"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// searches will want it. So a read counts as a new use only if enough other pages have been loaded
 	// in between: 1/visitShare of the cache, and at least leastVisit.
 	visitShare, leastVisit = 256, 16
+	// After the firstBytes of a read, the processor fetches ahead by itself.
+	firstBytes = 512
 	// noFrame is never used, so that a File's table starts empty.
 	noFrame = 0
 )
@@ -40,7 +44,9 @@ type Cache struct {
 // slab is the memory of some frames.
 type slab struct {
 	memory *Memory // nil while none of the frames is made
-	frames [slabFrames]frame
+	// address is that of memory, or was. It is for preloading, which takes no lock.
+	address atomic.Uintptr
+	frames  [slabFrames]frame
 }
 
 // frame describes the place for one page.
@@ -134,12 +140,17 @@ func (c *Cache) page(n uint32) []byte {
 	return c.slabs[n/slabFrames].memory.Bytes[n%slabFrames*PageSize:][:PageSize]
 }
 
+func (c *Cache) addressOf(n uint32) uintptr {
+	return c.slabs[n/slabFrames].address.Load() + uintptr(n%slabFrames*PageSize)
+}
+
 // get copies from an offset in a page, if frame n still has it, and returns how many bytes.
 func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
 	if !isFrame(n) {
 		return 0
 	}
 	f := c.frame(n)
+	prefetch.Range(c.addressOf(n)+uintptr(offset), min(len(dst), firstBytes)) // Taking the lock would hold that read back.
 	f.mu.Lock()
 	if f.key == key {
 		copied = copy(dst, c.page(n)[offset:])
@@ -233,6 +244,7 @@ func (c *Cache) grow() bool {
 	if c.slabs[i].memory == nil {
 		frames := min(slabFrames, c.most+1-i*slabFrames)
 		c.slabs[i].memory = allocate(int(frames) * PageSize)
+		c.slabs[i].address.Store(prefetch.Address(c.slabs[i].memory.Bytes))
 	}
 	c.made = n
 	c.visit.Store(max(leastVisit, n/visitShare))

@@ -1,9 +1,18 @@
 package locations
 
-import "github.com/spur-search/spur/internal/index/segment"
+import (
+	"github.com/spur-search/spur/internal/base/prefetch"
+	"github.com/spur-search/spur/internal/index/segment"
+)
 
 // lineOf returns the line of the index of paths that has a position.
 func (r *Run) lineOf(position uint32) uint32 { return uint32(gallop(r.lines, position+1) - 1) }
+
+// PreloadHeader asks the processor for what every search reads of the run itself.
+func (r *Run) PreloadHeader() { prefetch.Value(r) }
+
+// PathIndex returns the segment that WithPath asks, or nil.
+func (r *Run) PathIndex() *segment.Segment { return r.pathIndex }
 
 // WithPath returns a superset of the positions in a sight whose path satisfies a plan. It has none that is out of sight.
 func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) segment.Iterator {

@@ -47,6 +47,7 @@ func (j *job) newScan(w window, hits int) scan {
 func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
 	s.space = streamSpaces.Get().(*streamSpace)
 	defer s.space.release()
+	s.preloadTerms(shards)
 	for _, shard := range shards {
 		if s.from.before(s.to) && s.spend(costOfSeek) {
 			shard.guard(func() { s.addShard(shard) })

@@ -3,6 +3,7 @@ package segment
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -48,6 +49,8 @@ type clause struct {
 	kids    []*clause
 	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
 	unusual bool
+	// These keep what leadsIn has found for a root.
+	leadsInText, leadsInLines atomic.Pointer[leads]
 }
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.

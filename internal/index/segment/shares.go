@@ -29,13 +29,16 @@ var decodedShares = func() (shares [math.MaxUint8 + 1]float32) {
 	return shares
 }()
 
+func sharesOf(ofLines bool) string {
+	if ofLines {
+		return sharesInPaths
+	}
+	return sharesInText
+}
+
 // expected returns a slot with the count that the tables give it in the view's sight.
 func (s *Segment) expected(slot uint32) listed {
-	table := sharesInText
-	if s.ofLines {
-		table = sharesInPaths
-	}
-	share := table[slot]
+	share := sharesOf(s.ofLines)[slot]
 	return listed{slot: slot, share: share, count: 1 + uint32(decodedShares[share]*float32(s.seenBlocks()))}
 }
 

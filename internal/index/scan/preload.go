@@ -1,0 +1,93 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/prefetch"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// In a large cluster most calls find nothing, in a few shards of a few parts each. Their time is nearly all in waits for
+// memory, since each part is read in a few places. So before a request goes through the parts one by one, it asks the processor for what
+// it will read in all of them. Each loop here needs what the one before has asked for.
+
+// mostPreloaded pairs of a term and a part fit the processor's cache. A query with more isn't slow for its waits.
+const mostPreloaded = 256
+
+// preloadHeaders asks for what any request reads of its shards.
+func (r *request) preloadHeaders() {
+	for _, s := range r.shards {
+		prefetch.Value(s.Sights)
+		prefetch.Slice(s.Contents)
+		prefetch.Slice(s.Stack)
+	}
+	for _, s := range r.shards {
+		prefetch.Slice(s.Sights.contents)
+		prefetch.Slice(s.Sights.lives)
+		for _, in := range s.Contents {
+			prefetch.Value(in.Segment)
+		}
+		for _, run := range s.Stack {
+			run.PreloadHeader()
+		}
+	}
+	for _, s := range r.shards {
+		for i, in := range s.Contents {
+			in.PreloadHeader()
+			prefetch.Slice(s.Sights.contents[i].private)
+			s.Sights.contents[i].public.PreloadTables()
+		}
+		for i, run := range s.Stack {
+			prefetch.Value(s.Sights.lives[i])
+			if index := run.PathIndex(); index != nil {
+				prefetch.Value(index)
+			}
+		}
+	}
+	for _, s := range r.shards {
+		for i := range s.Contents {
+			s.Sights.contents[i].public.PreloadPages()
+		}
+		for i, run := range s.Stack {
+			s.Sights.lives[i].PreloadTables()
+			if index := run.PathIndex(); index != nil {
+				index.PreloadHeader()
+			}
+		}
+	}
+}
+
+// preloadTerms asks for the lists that choosing some shards' covers reads first. A scope often spares it them.
+func (r *request) preloadTerms(shards []*shardView) {
+	if r.err != nil || r.Root.Op == query.And && slices.ContainsFunc(r.Root.Kids, r.isScope) {
+		return
+	}
+	left := mostPreloaded
+	for _, s := range shards {
+		for _, term := range r.lineTerms {
+			left -= len(s.Contents) + len(s.Stack)
+			if left >= 0 {
+				s.expect(term)
+			}
+		}
+	}
+	// Damage is left for the search to meet, which knows whose it is.
+	_ = locations.Guard(func() error {
+		r.scratch.Preload()
+		return nil
+	})
+}
+
+// expect notes that the shard is about to be asked for a term's candidates.
+func (s *shardView) expect(term int) {
+	for _, in := range s.Contents {
+		s.scratch.Expect(in.Segment, s.patterns[term].inContent)
+	}
+	for i, run := range s.Stack {
+		if index := run.PathIndex(); index != nil && s.Terms[term].Kind == query.Text {
+			s.scratch.Expect(index, s.patterns[term].inPaths)
+			s.Sights.lives[i].PreloadPages()
+		}
+	}
+}

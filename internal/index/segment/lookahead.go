@@ -1,0 +1,157 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/prefetch"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// A lookahead overlaps the waits for memory of many segments.
+//
+// Most segments have nothing for a query, and their first list or two show that. Getting to a list takes four reads, each
+// of which needs the one before and misses the processor's cache: the bucket, its entry in the directory, the file's table of
+// pages, and the page. So a request first says what it expects to ask of all its segments. Preload then takes
+// each of those steps for all the lists together, and the search finds their bytes at hand.
+//
+// It does the same for a list that is absent as for one that isn't, and reads nothing from disk.
+type lookahead []expectedList
+
+type expectedList struct {
+	in   *stored
+	slot uint32
+	// at and size are in the file, once the directory has been read.
+	at   uint64
+	size int
+}
+
+const (
+	// leadsOfConjunction are its rarest slots, after which it is usually empty.
+	leadsOfConjunction = 3
+	// mostLeads keeps a long alternation from pushing its own lists out of the processor's cache again.
+	mostLeads = 12
+	// leadingRows of a literal usually leave a small segment no block.
+	leadingRows = 4
+	// preloadedBytes are all of a short list, and the skips of a longer one.
+	preloadedBytes = 384
+)
+
+// leads are what a search for a query reads first in any segment.
+type leads struct{ slots, rows []uint32 }
+
+// leadsIn returns them for text, or for an index of lines.
+func (q *Query) leadsIn(ofLines bool) *leads {
+	known := &q.root.leadsInText
+	if ofLines {
+		known = &q.root.leadsInLines
+	}
+	if own := known.Load(); own != nil {
+		return own
+	}
+	own := &leads{slots: make([]uint32, 0, mostLeads), rows: make([]uint32, 0, mostLeads)}
+	own.add(q.root, sharesOf(ofLines))
+	known.Store(own)
+	return own
+}
+
+func (l *leads) add(c *clause, shares string) {
+	if len(l.slots) >= mostLeads {
+		return
+	}
+	if c.op == planner.Or {
+		for _, kid := range c.kids {
+			l.add(kid, shares)
+		}
+		return
+	}
+	var space [64]uint32
+	slots := append(space[:0], c.literal.Slots...)
+	rows := c.literal.Rows
+	for _, kid := range c.kids {
+		slots = append(slots, kid.literal.Slots...)
+		if len(rows) == 0 {
+			rows = kid.literal.Rows
+		}
+	}
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(shares[a], shares[b]), cmp.Compare(a, b)) })
+	l.slots = append(l.slots, slots[:min(len(slots), leadsOfConjunction)]...)
+	l.rows = append(l.rows, rows[:min(len(rows), leadingRows)]...)
+}
+
+// PreloadHeader asks the processor for what every search reads of the segment itself.
+func (s *Segment) PreloadHeader() { prefetch.Value(s.stored) }
+
+// Expect notes that the request is about to ask a segment for a query's candidates.
+func (sc *Scratch) Expect(s *Segment, q *Query) {
+	first := q.leadsIn(s.ofLines)
+	if s.small() {
+		s.prefetchRows(first.rows)
+		return
+	}
+	for _, slot := range first.slots {
+		prefetch.Value(&s.buckets[slot>>s.bucketShift*4])
+		sc.ahead = append(sc.ahead, expectedList{in: s.stored, slot: slot})
+	}
+}
+
+func (s *Segment) prefetchRows(rows []uint32) {
+	width := (uint64(s.blocks) + 7) / 8
+	if width == 0 || s.listBytes < width {
+		return
+	}
+	last := s.listBytes/width - 1
+	for _, row := range rows {
+		prefetch.Slice(s.rows[(uint64(row)&last)*width:][:width])
+	}
+}
+
+// Preload brings the lists that are expected into the processor's cache, as far as they are in memory.
+func (sc *Scratch) Preload() {
+	for _, list := range sc.ahead {
+		s := Segment{stored: list.in}
+		prefetch.Slice(s.bucketEntry(list.slot >> s.bucketShift))
+	}
+	for i := range sc.ahead {
+		list := &sc.ahead[i]
+		s := Segment{stored: list.in}
+		place, _ := s.placeOf(list.slot)
+		list.at, list.size = s.listsAt+place.at, min(postings.Size(place.count, s.blocks), preloadedBytes)
+		if s.file != nil {
+			s.file.PreloadPlace(int64(list.at))
+		}
+	}
+	for _, list := range sc.ahead {
+		list.in.preload(list.at, list.size)
+	}
+	clear(sc.ahead)
+	sc.ahead = sc.ahead[:0]
+}
+
+// preload asks the processor for some bytes of the segment, if they are in memory.
+func (s *stored) preload(at uint64, size int) {
+	if s.file != nil {
+		s.file.Preload(int64(at), size)
+	} else {
+		prefetch.Range(prefetch.Address(s.data)+uintptr(at), size)
+	}
+}
+
+// A sight of up to fewPages is asked for whole. Most of a larger one isn't read.
+const fewPages = 4
+
+// PreloadTables asks the processor for what leads to the sight's pages.
+func (v *Sight) PreloadTables() {
+	prefetch.Slice(v.pieces)
+	prefetch.Slice(v.blocks.pages[:min(len(v.blocks.pages), fewPages)])
+}
+
+// PreloadPages asks for the start of each page of a small sight's blocks.
+func (v *Sight) PreloadPages() {
+	if len(v.blocks.pages) <= fewPages {
+		for _, page := range v.blocks.pages {
+			prefetch.Value(&page.used)
+		}
+	}
+}
