@@ -1,6 +1,9 @@
 package segment
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// A DocSet with one block in bitmapShare of its segment's is a bitmap. So a segment's languages and extensions
@@ -30,6 +33,21 @@ func (s *Segment) Holds(set DocSet, doc uint32) bool {
 
 // SetOf returns the set of some docs, which may repeat. It reorders them.
 func (s *Segment) SetOf(docs []uint32) DocSet { return s.Changed(DocSet{}, docs, nil) }
+
+// SetOfExtents returns some docs in order, and their set. They may repeat, and it reorders them.
+func SetOfExtents(extents []Extent) (docs []uint32, set DocSet) {
+	slices.SortFunc(extents, func(a, b Extent) int { return cmp.Compare(a.doc, b.doc) })
+	extents = slices.Compact(extents)
+	docs, set.ranges = make([]uint32, len(extents)), make(blockRanges, 0, len(extents))
+	for i, e := range extents {
+		docs[i] = e.doc
+		if e.first < e.end {
+			set.ranges = append(set.ranges, blockRange{e.first, e.end})
+			set.blocks += int(e.end - e.first)
+		}
+	}
+	return docs, set
+}
 
 // Changed returns a set that has gained some docs which are new to it, and lost others. They may repeat, and it reorders them.
 func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
