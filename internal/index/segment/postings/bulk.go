@@ -68,8 +68,8 @@ func (s shape) renumber(out []uint32, data []byte, renumber []uint32) (kept int,
 	return kept, true
 }
 
-// appendOnes appends the positions of the 1 bits in [start, end). That of start is first.
-func appendOnes(dst []uint32, data []byte, start, end uint, first uint32) []uint32 {
+// appendOnesPlain appends the positions of the 1 bits in [start, end). That of start is first.
+func appendOnesPlain(dst []uint32, data []byte, start, end uint, first uint32) []uint32 {
 	for at := start; at < end; at += span {
 		word := load(data, at) & (1<<(min(end-at, span)&63) - 1)
 		for base := first + uint32(at-start); word != 0; word &= word - 1 {
