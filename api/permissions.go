@@ -10,8 +10,10 @@ const (
 	PassHeader = "Spur-Pass"
 	// DefaultPermissionsTTL lets five passes in a row fail, at one in ten minutes.
 	DefaultPermissionsTTL = time.Hour
-	// MinPermissionsTTL outlasts the election of a leader, and MaxPermissionsTTL a long weekend.
-	MinPermissionsTTL, MaxPermissionsTTL = 30 * time.Second, 7 * 24 * time.Hour
+	// MinPermissionsTTL outlasts the election of a leader.
+	MinPermissionsTTL = 30 * time.Second
+	// MaxPermissionsTTL outlasts a sync that stops before a long weekend.
+	MaxPermissionsTTL = 7 * 24 * time.Hour
 )
 
 // PassRequest is the body of POST /api/v1/permissions/begin.

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/auth/authtest"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -189,4 +191,46 @@ func TestAfterRandomChangesEachAccountReadsWhatItCanClone(t *testing.T) {
 		}
 	}
 	t.Log(len(c.story), "changes")
+}
+
+func TestAccountsAreLinkedByTheirSubjectsAtOneSource(t *testing.T) {
+	t.Parallel()
+	g := startGitea(t)
+	// Gitea never calls these, since no one signs in through them.
+	for _, name := range []string{"linked", "other"} {
+		g.Run("admin", "auth", "add-smtp", "--name="+name, "--auth-type=PLAIN", "--host=127.0.0.1", "--port=1")
+	}
+	g.addOrg("acme", "boss", "limited")
+	g.addRepo("acme/api", false)
+	for name, source := range map[string]int{"ann": 1, "bob": 2} {
+		g.do("POST /admin/users", object{"username": name, "email": name + "@example.com", "source_id": source, "login_name": "sub-" + name, "must_change_password": false})
+	}
+	secret := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secret, []byte(authtest.ClientSecret), 0o600))
+	const publicURL = "https://spur.example"
+	s := g.mirror("--sign-in=oidc", "--sign-in-url", authtest.NewHost(t, auth.OIDC, publicURL).URL, "--public-url", publicURL,
+		"--client-id", authtest.ClientID, "--client-secret-file", secret)
+	require.Contains(t, s.failsOnce(), "--link-provider")
+	s.once("--link-provider=1")
+	require.Equal(t, "host:oidc:sub-ann\n", s.run("team", "show", api.RosterTeam).Stdout)
+	require.Zero(t, s.run("access", "explain", "host:oidc:sub-ann", "acme/api").ExitCode)
+}
+
+// Gitea's total for an organisation counts the repositories that it then leaves out for such a token.
+func TestAMembersTokenMirrorsItsPartWithoutPermissions(t *testing.T) {
+	t.Parallel()
+	g := startGitea(t)
+	g.addUsers("ann")
+	g.addOrg("acme", "boss", "private")
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		g.addRepo("acme/"+name, true)
+	}
+	g.addTeam("acme", "eng", "read", code, []string{"a", "e"}, "ann")
+	token := g.Run("admin", "user", "generate-access-token", "--username=ann", "--token-name=sync", "--scopes=read:organization,read:repository", "--raw")
+	for _, path := range []string{"/acme", ""} {
+		s := startSpur(t, "gitea", g.URL+path, token)
+		out := s.run(append([]string{"sync", "--once", "--data", s.shop.Dir}, s.source...)...)
+		require.Zero(t, out.ExitCode, out.Stderr)
+		require.Equal(t, []string{"acme/a", "acme/e"}, s.found(s.AdminToken))
+	}
 }

@@ -31,7 +31,7 @@ import (
 // server is the machine of docs/company.md, in a folder.
 type server struct {
 	harness.Workshop
-	t   *testing.T
+	t   testing.TB
 	url string
 	// names turns the page's paths and addresses into the test's.
 	names *strings.Replacer
@@ -70,8 +70,9 @@ func (m *server) run(args ...string) (string, error) {
 // browser has cookies, and trusts the server's certificate.
 type browser struct {
 	*http.Client
-	t       *testing.T
-	session string
+	t testing.TB
+	// session is its sign-in's, and bearer a token to send in place of that.
+	session, bearer string
 }
 
 func (m *server) newBrowser() *browser {
@@ -86,21 +87,30 @@ func (m *server) newBrowser() *browser {
 	return &browser{Client: &http.Client{Jar: jar, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}}}, t: m.t}
 }
 
-func (b *browser) send(method, address, contentType, body string) (*http.Response, string) {
+// answer is what the last of a request's redirects gave.
+type answer struct {
+	url    *url.URL
+	header http.Header
+}
+
+func (b *browser) send(method, address, contentType, body string) (answer, string) {
 	request, err := http.NewRequestWithContext(b.t.Context(), method, address, strings.NewReader(body))
 	require.NoError(b.t, err)
 	request.Header.Set("Content-Type", contentType)
+	if b.bearer != "" {
+		request.Header.Set("Authorization", "Bearer "+b.bearer)
+	}
 	response, err := b.Do(request)
 	require.NoError(b.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	require.NoError(b.t, err)
-	return response, string(text)
+	return answer{response.Request.URL, response.Header}, string(text)
 }
 
 var hiddenField = regexp.MustCompile(`<input type="hidden" name="(\w+)" value="([^"]*)"`)
 
-func (b *browser) submit(address, page string, fields url.Values) (*http.Response, string) {
+func (b *browser) submit(address, page string, fields url.Values) (answer, string) {
 	for _, field := range hiddenField.FindAllStringSubmatch(page, -1) {
 		fields.Set(field[1], html.UnescapeString(field[2]))
 	}
@@ -112,14 +122,17 @@ func (b *browser) signIn(spurURL, giteaURL, user string) string {
 	var begun api.SignInStart
 	_, text := b.send(http.MethodPost, spurURL+"/api/v1/session/start", "", "")
 	require.NoError(b.t, json.Unmarshal([]byte(text), &begun))
-	_, page := b.send(http.MethodGet, begun.URL, "", "")
-	_, page = b.submit(giteaURL+"/user/login", page, url.Values{"user_name": {user}, "password": {password}})
-	back, _ := b.submit(giteaURL+"/login/oauth/grant", page, url.Values{"granted": {"true"}})
-	query := back.Request.URL.Query()
+	// Gitea asks for neither the password nor consent a second time.
+	back, page := b.send(http.MethodGet, begun.URL, "", "")
+	if !back.url.Query().Has("code") {
+		_, page = b.submit(giteaURL+"/user/login", page, url.Values{"user_name": {user}, "password": {password}})
+		back, _ = b.submit(giteaURL+"/login/oauth/grant", page, url.Values{"granted": {"true"}})
+	}
+	query := back.url.Query()
 	body, err := json.Marshal(api.SignInRequest{Code: query.Get("code"), State: query.Get("state"), Pending: begun.Pending})
 	require.NoError(b.t, err)
 	response, text := b.send(http.MethodPost, spurURL+"/api/v1/session", "application/json", string(body))
-	b.session = response.Header.Get("Spur-Session")
+	b.session = response.header.Get("Spur-Session")
 	return text
 }
 
@@ -128,8 +141,8 @@ func (b *browser) search(spurURL string) string {
 	return text
 }
 
-func TestACompanyFollowsItsPage(t *testing.T) {
-	t.Parallel()
+// followPage returns once ann may read acme/api, of a Gitea that also has bob and acme/payroll.
+func followPage(t testing.TB) (_ *gitea, _ *server, sync *harness.Spawned) {
 	if _, err := exec.LookPath("openssl"); err != nil {
 		t.Skip("needs openssl on PATH")
 	}
@@ -167,11 +180,17 @@ func TestACompanyFollowsItsPage(t *testing.T) {
 		_, err := m.run("status")
 		return err
 	})
-	sync := m.startUnit("spur-sync.service", "sync.env")
+	sync = m.startUnit("spur-sync.service", "sync.env")
 	harness.Eventually(t, "ann's access", func(context.Context) error {
 		_, err := m.run("access", "explain", fmt.Sprint("host:", g.people["ann"].id), "acme/api")
 		return err
 	})
+	return g, m, sync
+}
+
+func TestACompanyFollowsItsPage(t *testing.T) {
+	t.Parallel()
+	g, m, sync := followPage(t)
 	status, err := m.run("status")
 	require.NoError(t, err)
 	require.Contains(t, status, "the lease ends in")

@@ -37,7 +37,7 @@ type object = map[string]any
 // gitea is a real one, behind a proxy that a test can have misbehave.
 type gitea struct {
 	*harness.Gitea
-	t   *testing.T
+	t   testing.TB
 	dir string
 	// proxyURL is what the sync is given. trouble may answer a request there, and then returns true.
 	proxyURL string
@@ -51,7 +51,7 @@ type person struct {
 	gitToken, token string
 }
 
-func startGitea(t *testing.T) *gitea {
+func startGitea(t testing.TB) *gitea {
 	dir := t.TempDir()
 	g := &gitea{Gitea: harness.StartGitea(t, dir), t: t, dir: dir, people: map[string]*person{}}
 	target, err := url.Parse(g.URL)

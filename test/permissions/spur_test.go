@@ -30,7 +30,7 @@ const readme, everyReadme = "README.md", "path:README.md"
 // spur is a cluster that mirrors one host.
 type spur struct {
 	*harness.Cluster
-	t     *testing.T
+	t     testing.TB
 	admin *client.Client
 	shop  harness.Workshop
 	// source has the flags that name the host.
@@ -39,7 +39,7 @@ type spur struct {
 
 var smallCluster = []string{"--shards=2", "--nodes=1", "--replicas=1"}
 
-func startSpur(t *testing.T, kind, url, hostToken string, upFlags ...string) *spur {
+func startSpur(t testing.TB, kind, url, hostToken string, upFlags ...string) *spur {
 	s := &spur{Cluster: harness.Up(t, append(upFlags, smallCluster...)...), t: t, shop: harness.NewWorkshop(t)}
 	s.admin, s.shop.Env = s.as(s.AdminToken), []string{"SPUR_TOKEN=" + s.AdminToken}
 	s.source = []string{"--" + kind, url, "--host-token-file", filepath.Join(s.shop.Dir, "host-token")}
@@ -81,10 +81,10 @@ func (s *spur) once(more ...string) string {
 }
 
 // failsOnce requires a run that fails and renews nothing, and returns its log.
-func (s *spur) failsOnce(more ...string) string {
+func (s *spur) failsOnce() string {
 	s.t.Helper()
 	before := s.lease().CopiedAt
-	out := s.tryOnce(more...)
+	out := s.tryOnce()
 	require.Equal(s.t, 2, out.ExitCode, out.Stderr)
 	require.Equal(s.t, before, s.lease().CopiedAt, "the lease is renewed: %s", out.Stderr)
 	return out.Stderr

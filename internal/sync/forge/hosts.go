@@ -187,11 +187,13 @@ func giteaReposPath(org string) string {
 }
 
 func (a giteaAPI) list(ctx context.Context) (repos []Repo, _ error) {
+	api := a.rest("", nil)
+	api.ignoresTotals = true
 	listed, err := list[struct {
 		gitea.Repository
 		// HasCode is nil before Gitea 1.25.
 		HasCode *bool `json:"has_code"`
-	}](ctx, a.rest("", nil), giteaReposPath(a.name))
+	}](ctx, api, giteaReposPath(a.name))
 	for _, r := range listed {
 		if r.HasCode == nil || *r.HasCode {
 			repos = append(repos, fromGitea(&r.Repository))

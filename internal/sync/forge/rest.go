@@ -32,6 +32,8 @@ type rest struct {
 	base   string
 	client *http.Client
 	kind   Kind
+	// ignoresTotals has listings go by their links alone. Gitea's totals count repositories that a lesser token isn't shown.
+	ignoresTotals bool
 	// pace is nil if requests needn't wait for each other.
 	pace *rate.Limiter
 }
@@ -161,11 +163,11 @@ func (r rest) readPage(ctx context.Context, path string) (page restPage, _ error
 		return page, fmt.Errorf("the answer is no list; is it a %s host?", r.kind)
 	}
 	page.total, err = strconv.Atoi(cmp.Or(header.Get("X-Total-Count"), header.Get("X-Total")))
-	if err != nil && r.kind == Gitea {
-		return page, errors.New("the answer has no X-Total-Count")
-	}
-	if err != nil {
+	switch {
+	case r.ignoresTotals, err != nil && r.kind != Gitea:
 		page.total = noTotal
+	case err != nil:
+		return page, errors.New("the answer has no X-Total-Count")
 	}
 	if link := nextLink.FindStringSubmatch(header.Get("Link")); link != nil {
 		_, page.next, _ = strings.Cut(link[1], "?")

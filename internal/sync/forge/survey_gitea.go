@@ -235,8 +235,9 @@ func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []str
 			groups = append(groups, partName("org", repo.Owner.ID))
 		}
 	}
+	users = append(users, repo.Owner.ID)
 	grant := found.Repos[repo.ID]
-	found.update(func() { grant.Groups, grant.Users = groups, append(users, repo.Owner.ID) })
+	found.update(func() { grant.Groups, grant.Users = groups, users })
 	return nil
 }
 

@@ -192,10 +192,9 @@ func (c *copying) changeRepos(ctx context.Context, rules []rule) error {
 
 func (c *copying) factsOf(repo *api.Repo) facts {
 	f := facts{repo: repo, rights: c.rights}
-	listed, _ := c.rights.of(repo)
-	// A list may mirror the same repository by a URL from before a rename.
+	// A list may mirror the same repository again, by a URL from before a rename.
 	for _, origin := range c.fetched[repo.Origin.HostID] {
-		if origin.Place == listed.origin.Place && origin.Place == repo.Origin.Place {
+		if origin.Place == repo.Origin.Place {
 			f.known.Origin = origin
 		}
 	}
