@@ -143,7 +143,9 @@ type LogStatus struct {
 
 // ShardStatus counts shards by their state.
 type ShardStatus struct {
+	// Total is how many searches ask, and Target how many the cluster is to have.
 	Total   int `json:"total"`
+	Target  int `json:"target"`
 	Serving int `json:"serving"`
 	// Replicated counts the shards with all their replicas serving.
 	Replicated int `json:"replicated"`
@@ -151,6 +153,11 @@ type ShardStatus struct {
 	Merging int `json:"merging"`
 	// WithoutRoom counts those that lack a replica which no machine has the free space to build, or none in a zone that may have it.
 	WithoutRoom int `json:"without_room"`
+	// LargestBytes is the content of the largest. If that is near the limit, Advised is the count to resize to.
+	LargestBytes int64 `json:"largest_bytes"`
+	Advised      int   `json:"advised,omitempty"`
+	// Split is set until the cluster has reached its target, and has dropped the shards that it split.
+	Split *Split `json:"split,omitempty"`
 }
 
 // Machine is a shard process, and the machine that it runs on.
@@ -177,12 +184,6 @@ type SlowQuery struct {
 	// Caller is "admin", "user:NAME" or "address:IP".
 	Caller string `json:"caller"`
 	Work   Work   `json:"work"`
-}
-
-// Shape is PATCH /api/v1/cluster, and its answer.
-type Shape struct {
-	// Replicas is how many each shard is to have.
-	Replicas int `json:"replicas"`
 }
 
 // DrainRequest is POST /api/v1/machines/{name}/drain, and its answer. Shards move off a draining machine.

@@ -489,14 +489,14 @@ paths:
   /api/v1/cluster:
     patch:
       operationId: resize
-      summary: Change how many replicas each shard has
+      summary: Split the shards, or change how many replicas each has
       security: [{admin: []}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Shape"}}}
       responses:
         "200":
-          description: Replicas are now built or dropped. The status shows the progress.
+          description: Shards are now split, and replicas built or dropped. The status shows the progress.
           content: {application/json: {schema: {$ref: "#/components/schemas/Shape"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -1245,6 +1245,10 @@ components:
       properties:
         total: {type: integer}
         serving: {type: integer}
+        target: {type: integer, description: How many the cluster is to have.}
+        largest_bytes: {type: integer, description: The content of the largest.}
+        advised: {type: integer, description: "The count to resize to, if the largest is near the limit."}
+        split: {$ref: "#/components/schemas/Split"}
         replicated: {type: integer}
         merging: {type: integer}
         without_room: {type: integer, description: Shards that lack a replica which no machine has the free space to build or none in a zone that may have it.}
@@ -1305,8 +1309,18 @@ components:
         object_horizon: {type: integer}
     Shape:
       type: object
-      required: [replicas]
-      properties: {replicas: {type: integer, minimum: 1, maximum: 3, description: No more than there are machines that aren't drained.}}
+      minProperties: 1
+      properties:
+        shards: {type: integer, minimum: 1, maximum: 65536, description: "No fewer than there are, counting the splits that have begun."}
+        replicas: {type: integer, minimum: 1, maximum: 3, description: No more than there are machines that aren't drained.}
+    Split:
+      type: object
+      description: The progress towards more shards.
+      properties:
+        shards: {type: integer, description: Those that are being split just now.}
+        done: {type: number, minimum: 0, maximum: 1}
+        seconds_left: {type: integer, description: "At the pace so far, or 0 until there is one."}
+        waits_for: {type: string, enum: [repair, replicas, room, requests], description: Absent if it only needs time.}
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}

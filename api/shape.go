@@ -1,5 +1,36 @@
 package api
 
+// Shape is PATCH /api/v1/cluster, and its answer. What it leaves out stays as it is.
+type Shape struct {
+	// Shards is how many the cluster is to have. They can only become more.
+	Shards *int `json:"shards,omitempty"`
+	// Replicas is how many each shard is to have.
+	Replicas *int `json:"replicas,omitempty"`
+}
+
+// Split is the progress towards more shards.
+type Split struct {
+	// Shards counts those that are being split just now.
+	Shards int `json:"shards"`
+	// Done goes from 0 to 1. SecondsLeft assumes the pace so far, and is 0 until there is one.
+	Done        float64 `json:"done"`
+	SecondsLeft int64   `json:"seconds_left"`
+	// WaitsFor is empty if it only needs time.
+	WaitsFor string `json:"waits_for,omitempty"`
+}
+
+// What a Split may wait for.
+const (
+	// SplitAwaitsRepair: a repository is damaged, or a checkpoint is being written again.
+	SplitAwaitsRepair = "repair"
+	// SplitAwaitsReplicas: a replica is down, or is being moved.
+	SplitAwaitsReplicas = "replicas"
+	// SplitAwaitsRoom: a machine lacks free space.
+	SplitAwaitsRoom = "room"
+	// SplitAwaitsRequests: an export or another long request still asks a shard that has been split.
+	SplitAwaitsRequests = "requests"
+)
+
 // Zone is the shard processes that may all be lost at once, such as those of one data centre.
 type Zone struct {
 	// Name is empty for the processes that were given none, though others were.

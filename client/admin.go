@@ -112,7 +112,7 @@ func (c *Client) Status(ctx context.Context) (*api.Status, error) {
 	return call[api.Status](ctx, c, request{method: http.MethodGet, path: "status"}, nil)
 }
 
-// Resize changes the cluster's shape. Replicas are then built or dropped in the background.
+// Resize changes the cluster's shape. Shards are then split, and replicas built or dropped, in the background.
 func (c *Client) Resize(ctx context.Context, shape api.Shape) error {
 	return do[api.Shape](ctx, c, request{method: http.MethodPatch, path: "cluster", once: true}, shape)
 }

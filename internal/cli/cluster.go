@@ -53,6 +53,7 @@ func statusCommand() *cobra.Command {
 func printStatus(w io.Writer, s *api.Status) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
+	printGrowth(table, s.Shards)
 	table.row("replicas", fmt.Sprintf("%d of each shard", s.Replicas))
 	for _, zone := range s.Zones {
 		table.row("zone", describeZone(zone))

@@ -42,7 +42,7 @@ func catalogCommand() *cobra.Command {
 	flags := cmd.Flags()
 	etcd.add(flags)
 	timing.add(flags)
-	flags.IntVar(&s.Shards, "shards", 0, "`number` of shards of a new cluster, which can't change later")
+	flags.IntVar(&s.Shards, "shards", 0, "`number` of shards of a new cluster; spur resize adds more")
 	flags.IntVar(&s.Replicas, "replicas", 2, "`number` of replicas of each shard of a new cluster")
 	flags.IntVar(&s.Nodes, "min-nodes", 1, "`number` of shard processes to wait for before shards are first placed")
 	// Off, since a first start must begin a cluster. Give it after a recovery, as up and machine do: see journal/bugs/new-cluster-after-a-recovery.md.

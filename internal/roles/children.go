@@ -35,13 +35,10 @@ type shape struct {
 	Nodes    int `json:"nodes"`
 }
 
-// maxShards bounds the map, which every gateway holds and the leader goes through for each entry.
-const maxShards = 1 << 16
-
 func (s shape) validate() error {
 	switch {
-	case s.Shards < 1 || s.Shards > maxShards:
-		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	case s.Shards < 1 || s.Shards > limits.Shards:
+		return fmt.Errorf("--shards must be from 1 to %d", limits.Shards)
 	case s.Nodes < 1:
 		return errors.New("a cluster needs at least 1 shard process")
 	case s.Replicas < 1 || s.Replicas > limits.Replicas:

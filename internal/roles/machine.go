@@ -51,7 +51,7 @@ func machineCommand() *cobra.Command {
 	flags.BoolVar(&m.gateway, "gateway", false, "run a gateway on this machine")
 	flags.StringVar(&m.http, "http", hostPort(loopback, httpPort), "the gateway's `address` for the web page and the API")
 	flags.StringVar(&m.tokenFile, "admin-token-file", "", "the gateway's `file` with the admin token")
-	flags.IntVar(&m.Shards, "shards", 0, "number of shards, fixed when the cluster begins; a catalog needs it")
+	flags.IntVar(&m.Shards, "shards", 0, "number of shards when the cluster begins, which a catalog needs; spur resize adds more")
 	flags.IntVar(&m.Replicas, "replicas", 2, "copies of each shard when the cluster begins; spur resize changes it")
 	flags.IntVar(&m.Nodes, "min-nodes", 2, "shard processes to wait for before shards are first placed")
 	m.place.add(flags)

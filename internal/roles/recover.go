@@ -217,7 +217,7 @@ func (r *recovering) saveSettings(plan *recovery.Recovery) error {
 		return r.store.saveNote(r.data)
 	}
 	s := cmp.Or(r.settings, defaultSettings())
-	s.Shards, s.Replicas = plan.Cluster.Serving().Len(), int(plan.Cluster.Replicas)
+	s.Shards, s.Replicas = int(plan.Cluster.Target()), int(plan.Cluster.Replicas)
 	return r.saveStore(s)
 }
 

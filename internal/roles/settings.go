@@ -45,7 +45,7 @@ type settings struct {
 }
 
 func (s *settings) add(flags *pflag.FlagSet) {
-	flags.IntVar(&s.Shards, "shards", 4, "number of shards, fixed at the first run")
+	flags.IntVar(&s.Shards, "shards", 4, "number of shards at the first run; spur resize adds more")
 	flags.IntVar(&s.Nodes, "nodes", 4, "number of shard processes")
 	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, at the first run; spur resize changes it")
 	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
@@ -116,7 +116,7 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "s3-role", &s.S3Role, last.S3Role)
 	switch {
 	case s.Shards != last.Shards:
-		return fmt.Errorf("--shards %d, which can't change", last.Shards)
+		return fmt.Errorf("--shards %d at first, which only `spur resize` changes", last.Shards)
 	case s.Nodes < last.Replicas:
 		return fmt.Errorf("%d replicas, which need as many --nodes", last.Replicas)
 	case s.Replicas != last.Replicas && min(s.Replicas, s.Nodes) != last.Replicas:

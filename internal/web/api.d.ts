@@ -154,7 +154,10 @@ declare namespace API {
   interface Status {
     version: string;
     log: { leader_version: string };
-    shards: { total: number; serving: number; replicated: number; merging: number };
+    shards: {
+      total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number;
+      split?: { shards: number; done: number; seconds_left: number; waits_for?: "repair" | "replicas" | "room" | "requests" };
+    };
     repos: number;
     blobs: number;
     content_bytes: number;

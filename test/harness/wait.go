@@ -107,3 +107,27 @@ func listen(t testing.TB) net.Listener {
 	require.NoError(t, err)
 	return listener
 }
+
+// AwaitSplit waits until a cluster's shards are as some test wants them.
+func AwaitSplit(t testing.TB, admin *contract.Client, what string, isReached func(*contract.Status) bool) {
+	t.Helper()
+	Eventually(t, what, func(ctx context.Context) error {
+		status, err := admin.Status(ctx)
+		if err == nil && !isReached(status) {
+			err = fmt.Errorf("the shards are %+v, with %+v", status.Shards, status.Shards.Split)
+		}
+		return err
+	})
+}
+
+// AwaitShards waits until searches ask so many shards.
+func AwaitShards(t testing.TB, admin *contract.Client, shards int) {
+	t.Helper()
+	AwaitSplit(t, admin, "searches to turn to the halves", func(s *contract.Status) bool { return s.Shards.Total >= shards })
+}
+
+// AwaitGrown waits until the cluster has reached its target, and has dropped the shards that it split.
+func AwaitGrown(t testing.TB, admin *contract.Client) {
+	t.Helper()
+	AwaitSplit(t, admin, "the splits to end", func(s *contract.Status) bool { return s.Shards.Split == nil })
+}

@@ -220,7 +220,7 @@ func TestUpRefusesWhatItCannotDoAndLosesNothing(t *testing.T) {
 	refused("--listen", "--data", t.TempDir(), "--listen", c.URL[len("http://"):])
 	require.NoError(t, c.Stop(syscall.SIGTERM))
 
-	refused("--shards 2, which can't change", "--shards", "8")
+	refused("--shards 2 at first, which only `spur resize` changes", "--shards", "8")
 	refused("--replicas 2, which only `spur resize` changes", "--replicas", "1")
 	refused("need as many --nodes", "--nodes", "1")
 	refused("--etcd-members 1, which can't change", "--etcd-members", "3")
@@ -282,6 +282,31 @@ func TestAChildWhosePortIsTakenGetsAnother(t *testing.T) {
 			push(t, c.URL, c.AdminToken, "after")
 		})
 	}
+}
+
+func TestResizeSplitsTheShardsAndOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "2", "--nodes", "2")
+	push(t, c.URL, c.AdminToken, "needle")
+	spur := func(args ...string) harness.Output {
+		return harness.Run(t, c.AdminToken, append(args, "--server", c.URL)...)
+	}
+	require.Contains(t, spur("resize").Stderr, "shards")
+	require.Contains(t, spur("resize", "--shards", "1").Stderr, "shards are never joined")
+	require.Contains(t, spur("resize", "--shards", "70000").Stderr, "from 1 to 65536")
+	require.Contains(t, spur("resize", "--shards", "4", "--replicas", "3").Stderr, "the cluster has 2")
+	require.NotContains(t, spur("status").Stdout, "resize", "a refusal changes nothing")
+
+	waited := spur("resize", "--shards", "3", "--wait")
+	require.Zero(t, waited.ExitCode, waited.Stderr)
+	require.Contains(t, waited.Stderr, "3 of 3 shards, with 1 splitting; 50% done")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	c.Start()
+	require.Contains(t, spur("status").Stdout, "of 3 serving")
+	awaitFound(t, c.URL, c.AdminToken, "needle")
+	log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "--shards has no effect")
 }
 
 func TestResizeChangesTheReplicasAndOutlastsARestart(t *testing.T) {

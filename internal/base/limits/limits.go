@@ -79,3 +79,9 @@ const (
 
 // Replicas is the most that a shard may have. It bounds the map, which every gateway holds.
 const Replicas = 3
+
+// Shards bounds the map, which every gateway holds and the leader goes through for each entry.
+const Shards = 1 << 16
+
+// ShardBytes is the content up to which a replica with one core and 3.5 GB of memory meets the goals for speed. Nothing enforces it.
+const ShardBytes = 10_000_000_000

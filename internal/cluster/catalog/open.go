@@ -45,14 +45,17 @@ func (s *Server) open(ctx context.Context) (st *state.State, founding bool, err 
 
 // checkShape refuses flags that disagree with a cluster, which is nil until it has begun. A resize must stop no catalog, so after one they only get warnOfShape.
 func (c *Config) checkShape(cluster *wire.Cluster) error {
-	shards := cluster.Serving().Len()
-	if cluster == nil || shards == int(c.Shards) && (cluster.Resized || cluster.Replicas == c.Replicas) {
+	shards := cluster.Target()
+	if cluster == nil || (cluster.Growth != nil || shards == c.Shards) && (cluster.Resized || cluster.Replicas == c.Replicas) {
 		return nil
 	}
 	return fmt.Errorf("%w: give this cluster's, which are --shards %d --replicas %d", errOtherShape, shards, cluster.Replicas)
 }
 
 func (c *Config) warnOfShape(cluster *wire.Cluster) {
+	if cluster.Target() != c.Shards {
+		slog.Warn("--shards has no effect, since `spur resize` has set another number", "flag", c.Shards, "cluster", cluster.Target())
+	}
 	if cluster.Replicas != c.Replicas {
 		slog.Warn("--replicas has no effect, since `spur resize` has set another number", "flag", c.Replicas, "cluster", cluster.Replicas)
 	}

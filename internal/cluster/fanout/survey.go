@@ -30,7 +30,7 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 	wants := map[*Peer][]*wire.Want{}
 	var anyBlob blob.ID
 	for shard, route := range routes.All() {
-		if route == nil {
+		if route == nil || !at.Cluster.Serving().Has(shard) {
 			continue
 		}
 		for _, peer := range route.Peers {

@@ -89,6 +89,8 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_shards_serving", "Shards with a replica that is caught up."):       func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
 	gauge("spur_shards_replicated", "Shards with all their replicas serving."):     func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
 	gauge("spur_shards_in_one_zone", "Shards that only one zone serves."):          shardsInOneZone,
+	gauge("spur_shards_target", "Shards that the cluster is to have."):             func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Target()) },
+	gauge("spur_largest_shard_bytes", "The content of the largest shard."):         func(s *wire.ClusterStatus) float64 { return float64(s.LargestShardBytes) },
 	gauge("spur_repos", "Repositories."):                                           func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
 	gauge("spur_damaged_repos", "Repositories withheld for lost data."):            func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
 	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):        func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },

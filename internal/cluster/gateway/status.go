@@ -51,7 +51,7 @@ func (s *Server) status(c *call) error {
 	shards := s.cfg.Survey(c.r.Context(), point)
 	status := api.Status{
 		Version: release.Version(),
-		Shards:  api.ShardStatus{Total: now.Cluster.Serving().Len(), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
+		Shards:  shardsOf(now, time.Now()),
 		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
@@ -65,8 +65,7 @@ func (s *Server) status(c *call) error {
 	}
 	status.Lease = describeLease(now.Mirrors.GetLease())
 	status.Replicas, status.Zones = int(now.Cluster.GetReplicas()), zonesOf(now)
-	status.Shards.WithoutRoom, status.Outage = int(now.WithoutRoom), now.Outage
-	status.NextEtcd = found.nextEtcd
+	status.Outage, status.NextEtcd = now.Outage, found.nextEtcd
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
@@ -80,17 +79,6 @@ func (s *Server) status(c *call) error {
 		})
 	}
 	return c.answer(status)
-}
-
-func (s *Server) resize(c *call) error {
-	var shape api.Shape
-	if err := c.decode(&shape); err != nil {
-		return err
-	}
-	if shape.Replicas < 1 || shape.Replicas > limits.Replicas {
-		return api.Errorf(api.CodeInvalidRequest, `Send a body such as {"replicas": 2}.`, "replicas must be from 1 to %d", limits.Replicas)
-	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Replicas: uint32(shape.Replicas)}}}, shape)
 }
 
 func (s *Server) drainMachine(c *call) error {

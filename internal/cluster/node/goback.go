@@ -19,12 +19,13 @@ func isTooNew(c *wire.Checkpoint) bool { return c.Format > release.ShardFormat }
 
 // goBack replaces the folder with a checkpoint that this release can read. The folder's segments are kept as rescued.
 func (r *restorer) goBack(kept *wire.GetCheckpointsResponse) error {
-	readable := slices.DeleteFunc(slices.Clone(kept.List), func(c *wire.Checkpoint) bool { return isTooNew(c) || kept.Renewal.Spoils(c) })
+	own, seeds := newerThan(0, kept)
+	own, seeds = slices.DeleteFunc(own, isTooNew), slices.DeleteFunc(seeds, isTooNew)
 	began := time.Now()
 	why := "it has no checkpoint that this release can use"
 	switch {
-	case len(readable) > 0:
-		err := r.download(readable, r.feed.restores, func(string) error { return r.discard() })
+	case len(own)+len(seeds) > 0:
+		err := r.restoreFrom(own, seeds, func(string) error { return r.discard() })
 		if err == nil {
 			return nil
 		}

@@ -71,22 +71,26 @@ func (d descent) ownOps(slice uint32, ops []*wire.Op) []*wire.Op {
 }
 
 // restoreFrom replaces the folder from the first of the shard's own checkpoints that is whole, or else from a seed.
-func (r *restorer) restoreFrom(own, seeds []*wire.Checkpoint) error {
-	err := r.download(own, r.feed.restores, r.rescue)
-	if len(seeds) > 0 && (len(own) == 0 || errors.Is(err, checkpoint.ErrDamaged)) {
-		return r.download(seeds, r.feed.cuts, r.cutAndRescue)
-	}
-	return err
-}
-
-// cutAndRescue is called with a whole copy of a seed, before that takes the folder's place.
-func (h *host) cutAndRescue(seed string) error {
-	slog.Info("cutting a replica out of its parent", "shard", h.number)
-	ctx := sched.WithUrgency(h.ctx, func() float64 { return cutUrgency })
-	if err := shard.Cut(ctx, seed, h.feed.table, shard.Half{Shard: h.number, Holds: h.hashes.Holds}); err != nil {
+// rescue is called with the replacement, just before that takes the folder's place.
+func (r *restorer) restoreFrom(own, seeds []*wire.Checkpoint, rescue func(replacement string) error) error {
+	err := r.download(own, r.feed.restores, rescue)
+	needsSeed := len(own) == 0 || errors.Is(err, checkpoint.ErrDamaged)
+	if !needsSeed || len(seeds) == 0 {
 		return err
 	}
-	return h.rescue(seed)
+	return r.download(seeds, r.feed.cuts, func(seed string) error {
+		if err := r.cut(seed); err != nil {
+			return err
+		}
+		return rescue(seed)
+	})
+}
+
+// cut turns a whole copy of a seed into a folder of this shard.
+func (h *host) cut(seed string) error {
+	slog.Info("cutting a replica out of its parent", "shard", h.number)
+	ctx := sched.WithUrgency(h.ctx, func() float64 { return cutUrgency })
+	return shard.Cut(ctx, seed, h.feed.table, shard.Half{Shard: h.number, Holds: h.hashes.Holds})
 }
 
 // newerThan returns the checkpoints and the seeds that are past an epoch, and aren't known to be bad.
@@ -116,4 +120,18 @@ func (d descent) relativesFolders(dir string) (folders []string) {
 		}
 	}
 	return folders
+}
+
+// servingReplicas counts those that share the process's cores and cache. In a split, searches ask only a parent or its halves.
+func (n *Node) servingReplicas() (count int) {
+	assignment := n.assignment.Load()
+	if assignment.GetCluster().OpenSplits() == 0 {
+		return len(*n.hosted.Load())
+	}
+	for _, number := range assignment.Shards {
+		if assignment.Cluster.Serving().Has(number) {
+			count++
+		}
+	}
+	return count
 }

@@ -78,7 +78,7 @@ func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
 }
 
 func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
-	if errors.Is(r.unfit, release.ErrTooNew) || slices.ContainsFunc(kept.List, isTooNew) {
+	if errors.Is(r.unfit, release.ErrTooNew) || slices.ContainsFunc(slices.Concat(kept.List, kept.Seeds), isTooNew) {
 		return r.goBack(kept)
 	}
 	contents, _ := shard.Inspect(r.dir) // It is nil if the folder or its manifest is lost.
@@ -90,7 +90,8 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 			return err
 		}
 	case errors.Is(r.unfit, errOvertaken) && contents != nil:
-		if err := r.restoreFrom(newerThan(contents.Epoch, kept)); err != nil {
+		own, seeds := newerThan(contents.Epoch, kept)
+		if err := r.restoreFrom(own, seeds, r.rescue); err != nil {
 			slog.Warn("can't restore the newer checkpoint", "shard", r.number, "error", err)
 		}
 		return nil
@@ -112,7 +113,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		list = slices.Clone(list)
 		slices.Reverse(list)
 	}
-	err := r.restoreFrom(list, kept.Seeds)
+	err := r.restoreFrom(list, kept.Seeds, r.rescue)
 	switch {
 	case errors.Is(err, objstore.ErrUnread) && kept.LogFloor == 0 && contents == nil:
 		return r.discard()

@@ -20,7 +20,7 @@ import (
 // evaluate runs a query's work on the replicas that are ready, in its turn. A
 // damaged one is retired, and the work is done again without it.
 func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, job sched.Job, work func([]*shard.Shard, scan.Run) (*Resp, error)) (resp *Resp, err error) {
-	run := scan.Run{Deadline: job.Deadline, MemoryPerShard: disk.Local().Cache.Capacity() / int64(max(1, len(*n.hosted.Load())))}
+	run := scan.Run{Deadline: job.Deadline, MemoryPerShard: disk.Local().Cache.Capacity() / int64(max(1, n.servingReplicas()))}
 	if run.Reader, err = n.reader(view.Reader); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 	for _, scan := range scans {
 		resp.Answered = append(resp.Answered, scan.Answered...)
 	}
-	asked := float64(len(resp.Answered)) / float64(max(1, len(*n.hosted.Load())))
+	asked := float64(len(resp.Answered)) / float64(max(1, n.servingReplicas()))
 	resp.Load = &wire.Load{
 		Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds()),
 		FrontWaitUs: uint64(n.probe.Wait().Microseconds()), BehindWaitUs: uint64(sched.Process.BehindWait().Microseconds()),

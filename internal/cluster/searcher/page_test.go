@@ -25,6 +25,7 @@ type world struct {
 	Catalog
 	fanout.Shards
 	shards uint32
+	splits *wire.Splits
 	query  string
 	// keys is in order.
 	keys        [][]byte
@@ -44,7 +45,11 @@ func newWorld(shards uint32, files int) *world {
 	return w
 }
 
-func (w *world) shardOf(key []byte) uint32 { return blob.ID(key[2:]).Shard(w.shards) }
+func (w *world) cluster() *wire.Cluster {
+	return &wire.Cluster{Id: "world", Shards: w.shards, Splits: w.splits}
+}
+
+func (w *world) shardOf(key []byte) uint32 { return w.cluster().Serving().ShardOf(blob.ID(key[2:])) }
 
 func (w *world) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
 	w.pins.Store(pin, nil)
@@ -53,7 +58,7 @@ func (w *world) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
 }
 
 func (w *world) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "world", Shards: w.shards}, View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil
+	return &wire.BeginResponse{Cluster: w.cluster(), View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil
 }
 
 func (w *world) Describe(context.Context, *wire.BeginResponse, []uint32) ([]*wire.RepoName, error) {

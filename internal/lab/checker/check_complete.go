@@ -63,7 +63,7 @@ func (w *walk) omissions(c *commit, last *contract.Page) omissions {
 		case w.matches(variants, path, blob) != certain:
 		// An export may lose a shard between two of a blob's locations.
 		case (!returned || w.Export) && last.Has(contract.ReasonMissing):
-			found.shards[shardOf(blob, last.Shards.Total)] = true
+			found.shards[shardOf(blob, w.firstShards, last.Shards.Total)] = true
 		default:
 			found.unexcused = append(found.unexcused, path)
 		}
@@ -72,10 +72,18 @@ func (w *walk) omissions(c *commit, last *contract.Page) omissions {
 }
 
 // shardOf is the one thing that the checker knows of the design: shards divide the last 32 bits of
-// a blob's id into equal ranges.
-func shardOf(blob string, shards int) int {
+// a blob's id into equal ranges at first, and become more by halving those in order.
+func shardOf(blob string, first, shards int) int {
 	low, _ := strconv.ParseUint(blob[max(0, len(blob)-8):], 16, 32)
-	return int(low * uint64(shards) >> 32)
+	equal := max(1, first)
+	for 2*equal <= shards {
+		equal *= 2
+	}
+	whole := int(low * uint64(equal) >> 32)
+	if halved := shards - equal; whole < halved {
+		return equal + int(low*uint64(2*equal)>>32)
+	}
+	return whole
 }
 
 // namedCommit checks that commits covers a readable repository that the query names.

@@ -27,6 +27,8 @@ type history struct {
 	paths        map[string]map[string]bool // by blob id, all at which it was ever pushed
 	// snapshots holds the window of a first page that gave each one.
 	snapshots map[string]window
+	// firstShards is the fewest that any answer counted.
+	firstShards int
 	// pinned holds the first commit that any answer gave for a repository at a snapshot.
 	pinned map[repoAt]*commit
 }
@@ -214,6 +216,9 @@ func (h *history) fencePushes() {
 
 func (h *history) addSearch(s *search) {
 	for i, p := range s.answered() {
+		if total := p.Answer.Shards.Total; total > 0 && (h.firstShards == 0 || total < h.firstShards) {
+			h.firstShards = total
+		}
 		if _, seen := h.snapshots[p.Answer.Snapshot]; !seen && i == 0 {
 			h.snapshots[p.Answer.Snapshot] = p.window
 		}

@@ -22,6 +22,8 @@ export async function statusView({ signal }) {
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
     !!status.stale && staleNotice(status.stale),
     status.backup_stale && notice("warning", "No backup has succeeded for over a day", `The newest is from ${status.last_backup}.`),
+    !!shards.split && notice("info", `Growing from ${number(shards.total)} to ${count(shards.target, "shard")}`, splitProgress(shards.split)),
+    !!shards.advised && notice("warning", `The largest shard holds ${size(shards.largest_bytes)}`, `Searches slow down past 10 GB. Run: spur resize --shards ${shards.advised}`),
     h("dl", { class: "tiles" },
       tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
       tile("Repositories", number(status.repos), atLeast + count(status.blobs, "distinct file")),
@@ -49,6 +51,20 @@ export async function statusView({ signal }) {
 }
 
 const number = (/** @type {number} */ n) => n.toLocaleString("en");
+
+const splitObstacles = {
+  repair: "It waits until no repository is damaged and no checkpoint is being repaired.",
+  replicas: "It waits for a replica that is down or is being moved.",
+  room: "It waits for free space. Add machines or disk.",
+  requests: "It waits for an export or another long request to end.",
+};
+
+/** @param {NonNullable<API.Status["shards"]["split"]>} split */
+function splitProgress({ shards, done, seconds_left, waits_for }) {
+  const progress = `${Math.floor(100 * done)}% is done, and ${count(shards, "shard is", "shards are")} splitting.`;
+  if (waits_for) return `${progress} ${splitObstacles[waits_for]}`;
+  return seconds_left > 0 ? `${progress} About ${duration(seconds_left)} is left.` : progress;
+}
 
 /** @param {API.Status["machines"][number]} machine */
 function state({ up, draining, serving, shards }) {

@@ -1,11 +1,14 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -58,6 +61,50 @@ func TestDataIsLostOnlyIfEveryReplicaSaysSo(t *testing.T) {
 				seqs = append(seqs, push.Seq)
 			}
 			require.Equal(t, []any{c.pushes, c.shard}, []any{seqs, lost})
+		})
+	}
+}
+
+func TestInASplitDataIsLostOnlyIfTheParentAndAHalfSaySo(t *testing.T) {
+	const parent, half, otherHalf = 0, 1, 2
+	for name, c := range map[string]struct {
+		stuck, unrestorable []uint32
+		pushes              int
+		shards              []uint32
+	}{
+		"only the parent can't read a push":       {stuck: []uint32{parent}},
+		"only the halves can't":                   {stuck: []uint32{half, otherHalf}},
+		"the parent and a half can't":             {stuck: []uint32{parent, otherHalf}, pushes: 1},
+		"only the parent can't be restored":       {unrestorable: []uint32{parent}},
+		"only the halves can't be restored":       {unrestorable: []uint32{half, otherHalf}},
+		"none can be restored":                    {unrestorable: []uint32{parent, half, otherHalf}, shards: []uint32{parent}},
+		"a half is stuck, and its parent is gone": {stuck: []uint32{half}, unrestorable: []uint32{parent}, pushes: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t, 1, 1)
+			f.meta.Cluster.Splits = &wire.Splits{Begun: 1}
+			report := &wire.NodeReport{Node: &wire.Node{Name: "all"}, Unrestorable: c.unrestorable}
+			layout := &wire.Map{Cluster: f.meta.Cluster, Nodes: []*wire.Node{report.Node}}
+			for shard := range f.meta.Cluster.Live().All() {
+				layout.Placements = append(layout.Placements, &wire.Placement{Shard: shard, Nodes: []string{"all"}})
+				if slices.Contains(c.stuck, shard) {
+					report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Unreadable: []*wire.LostPush{{Seq: 1}}})
+				} else if !slices.Contains(c.unrestorable, shard) {
+					report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard})
+				}
+			}
+			f.leader.roster.follow(layout)
+			f.leader.Report(f.now, report)
+
+			empty, err := state.Open(vfs.NewMem(), "db")
+			require.NoError(t, err)
+			defer empty.Close()
+			require.NoError(t, empty.Read(func(v *state.View) error {
+				pushes, shards := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).losses(v)
+				require.Len(t, pushes, c.pushes)
+				require.Equal(t, c.shards, shards)
+				return nil
+			}))
 		})
 	}
 }

@@ -18,8 +18,8 @@ const (
 	openBytes = 2 << 30
 	// maxSteps of each kind keep an entry short, since a retirement queues a chore for each object of two checkpoints.
 	maxSteps = 16
-	// splitRoom is the free space that a process needs for each split, in sizes of the parent: the halves, and a seed that is being cut.
-	splitRoom = 2
+	// splitRoom is the free space that a process needs for each split, in sizes of the parent: the halves, a seed that is being cut, and a merge.
+	splitRoom = 3
 	// lastRequest is how long after a switch a request that began before it may still ask the parent, unless it has a pin by then.
 	lastRequest = api.MaxTimeoutMS*time.Millisecond + 2*PinRenewal
 )

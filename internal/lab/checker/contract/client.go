@@ -180,6 +180,12 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return decode[Status](c.Do(ctx, http.MethodGet, "/api/v1/status", nil, nil))
 }
 
+// Resize asks for more shards.
+func (c *Client) Resize(ctx context.Context, shards int) error {
+	_, err := c.JSON(ctx, http.MethodPatch, "/api/v1/cluster", map[string]int{"shards": shards})
+	return err
+}
+
 // Ready returns nil once searches and pushes work.
 func (c *Client) Ready(ctx context.Context) error {
 	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil, nil)

@@ -88,6 +88,12 @@ type Status struct {
 		Serving    int `json:"serving"`
 		Replicated int `json:"replicated"`
 		Merging    int `json:"merging"`
+		Target     int `json:"target"`
+		// Split is nil unless the shards are becoming more.
+		Split *struct {
+			Shards   int    `json:"shards"`
+			WaitsFor string `json:"waits_for"`
+		} `json:"split"`
 	} `json:"shards"`
 	Repos         int64     `json:"repos"`
 	Blobs         int64     `json:"blobs"`
