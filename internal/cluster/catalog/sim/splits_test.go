@@ -193,7 +193,7 @@ func TestAPushThatWasSlicedForARetiredShardWaitsForItsHalves(t *testing.T) {
 	}
 	require.Empty(t, w.run(slow))
 	w.settle(6)
-	require.Empty(t, w.indexed("o/b"))
+	require.Len(t, read(w, (*state.View).Pending), 1)
 	w.nodes[0].stuck, w.nodes[1].stuck = nil, nil
 	w.settle(3)
 	require.Equal(t, slow.GetAccept().Commit.Id, w.indexed("o/b"))
@@ -235,6 +235,12 @@ func TestAHalfThatTakesNoCheckpointsKeepsWhatItMustReplay(t *testing.T) {
 	tooOld := w.nodes[0].checkpoint(firstHalf)
 	tooOld.GetCommitCheckpoint().Checkpoint.Epoch = w.told(firstHalf).LogFloor - 1
 	require.Equal(t, api.CodeBaseMismatch, w.run(tooOld))
+
+	inherited := w.told(firstHalf).LogFloor
+	w.takeCheckpoints(firstHalf)
+	require.Equal(t, inherited, w.told(firstHalf).LogFloor, "one checkpoint isn't relied on")
+	w.takeCheckpoints(firstHalf)
+	require.Greater(t, w.told(firstHalf).LogFloor, inherited)
 }
 
 func TestPushesThatWereFiledUnderAParentOutliveItOnlyForItsHalves(t *testing.T) {
