@@ -88,6 +88,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected. **Partly superseded by [placement-through-outages](placement-through-outages.md)** |
 | [placement-through-outages](placement-through-outages.md) | What is rebuilt when many machines are lost, where, and how the layout goes back |
 | [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
+| [splitting-shards](splitting-shards.md) | How shards become more while they serve, and what guards against loss |
+| [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |

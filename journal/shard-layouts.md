@@ -11,7 +11,7 @@ read the count of shards, and assumed that numbers run from 0, and that two numb
 - Values by shard live in a `Table`, which is a slice with an offset. A map would do, but the router reads it for each shard of each search.
 - A stored set of shards can only say which of today's shards it overlaps. So a split rewrites no repository's row. With no split, that check is two comparisons.
 
-A push's shards stay a plain bitmap in feeders and replicas, where they name the slices of a bundle. A child will have to ask for its ancestor's slice there.
+A push's shards stay a plain bitmap in feeders and replicas, where they name the slices of a bundle. A half [asks for its ancestor's slice](splitting-shards.md) there.
 
 ## What it cost
 
