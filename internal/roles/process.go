@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -22,9 +21,6 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
-
-// stopGrace lets calls in flight finish. Streams never do, so it is short.
-const stopGrace = 500 * time.Millisecond
 
 // role describes a command that runs one process of a cluster.
 type role struct {
@@ -176,7 +172,8 @@ func advertised(listen, advertise string) (string, error) {
 
 // serve runs the gRPC server and the tasks until ctx ends or a task fails, and
 // then waits for them all. The server stops last, so a task that is draining
-// can still be called.
+// can still be called. It stops at once: callers turn to another peer as soon as
+// their calls fail, and a stream that stayed open with nothing behind it would keep them waiting.
 func (p *process) serve(ctx context.Context, tasks ...func(context.Context) error) error {
 	listener, err := net.Listen("tcp", p.Listen)
 	if err != nil {
@@ -197,9 +194,6 @@ func (p *process) serve(ctx context.Context, tasks ...func(context.Context) erro
 	for _, task := range tasks {
 		group.Go(func() error { return task(ctx) })
 	}
-	err = group.Wait()
-	force := time.AfterFunc(stopGrace, p.Server.Stop)
-	defer force.Stop()
-	p.Server.GracefulStop()
-	return err
+	defer p.Server.Stop()
+	return group.Wait()
 }

@@ -51,12 +51,6 @@ func (s *Server) Stop() {
 	s.Server.Stop()
 }
 
-// GracefulStop waits for gRPC's calls. Those of package mux are brief, and their callers turn to another peer.
-func (s *Server) GracefulStop() {
-	s.Server.GracefulStop()
-	s.cancel()
-}
-
 // diverter takes the connections that ask for muxProtocol away from gRPC, once they are authenticated.
 type diverter struct {
 	credentials.TransportCredentials
