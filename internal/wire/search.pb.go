@@ -447,7 +447,10 @@ type SearchRequest struct {
 	// Stop, as the clock would, once the work that isn't charged passes cost.Brief.
 	Brief bool `protobuf:"varint,22,opt,name=brief,proto3" json:"brief,omitempty"`
 	// If not zero, the share of all blobs that are looked at. So the same work reaches further down the order, and misses hits.
-	Rate          float64 `protobuf:"fixed64,23,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate float64 `protobuf:"fixed64,23,opt,name=rate,proto3" json:"rate,omitempty"`
+	// How many shards the round asks in all, if those here are a part of them. The more there
+	// are, the less each need look at to estimate the rest of the work, or to say why there is no hit.
+	OfShards      uint32 `protobuf:"varint,24,opt,name=of_shards,json=ofShards,proto3" json:"of_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +593,13 @@ func (x *SearchRequest) GetBrief() bool {
 func (x *SearchRequest) GetRate() float64 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetOfShards() uint32 {
+	if x != nil {
+		return x.OfShards
 	}
 	return 0
 }
@@ -2694,7 +2704,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xa6\x04\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xc3\x04\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -2714,7 +2724,8 @@ const file_search_proto_rawDesc = "" +
 	"further_us\x18\x14 \x01(\x04R\tfurtherUs\x127\n" +
 	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x12\x14\n" +
 	"\x05brief\x18\x16 \x01(\bR\x05brief\x12\x12\n" +
-	"\x04rate\x18\x17 \x01(\x01R\x04rate\x1a9\n" +
+	"\x04rate\x18\x17 \x01(\x01R\x04rate\x12\x1b\n" +
+	"\tof_shards\x18\x18 \x01(\rR\bofShards\x1a9\n" +
 	"\vResumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"m\n" +

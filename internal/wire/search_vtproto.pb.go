@@ -387,6 +387,13 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OfShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfShards))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Rate != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Rate))))
@@ -2710,6 +2717,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.Rate != 0 {
 		n += 10
 	}
+	if m.OfShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfShards))
+	}
 	if m.InlineBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InlineBytes))
 	}
@@ -4875,6 +4885,25 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Rate = float64(math.Float64frombits(v))
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfShards", wireType)
+			}
+			m.OfShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InlineBytes", wireType)

@@ -146,7 +146,7 @@ func narrowInto(part, req *wire.SearchRequest, shards []uint32, all int) {
 		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs, Brief: req.Brief,
 		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), all),
-		Detail: req.Detail, CountOversized: req.CountOversized,
+		Detail: req.Detail, CountOversized: req.CountOversized, OfShards: max(req.OfShards, uint32(all)),
 	}
 	if len(req.Resume) == 0 {
 		return

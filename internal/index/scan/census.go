@@ -20,6 +20,8 @@ const (
 	unsearchedOneIn, undefinedOneIn = 20, 4
 	// mostCounted locations, or half as many, tell those shares well enough. Every empty answer with a path: pays for them.
 	mostCounted = 300
+	// A scope with more than fewCounted locations in one of a wide round's scans has some in nearly all.
+	fewCounted = 12
 )
 
 // census counts the live locations in a query's scope.
@@ -73,6 +75,8 @@ func (c *census) include(other census) {
 type sampledCensus struct {
 	byZeros      [idBits + 1]census
 	zeros, files int
+	// onlyFew gives up past fewCounted.
+	onlyFew bool
 }
 
 // idBits are all that a sample looks at.
@@ -92,6 +96,8 @@ func (s *sampledCensus) add(at locations.Ref) {
 	}
 }
 
+func (s *sampledCensus) gaveUp() bool { return s.onlyFew && s.files > fewCounted }
+
 // choosesFiles reports whether e needs a repo:, an org: or a path: that is under no NOT, so that lists give its scope.
 func (r *request) choosesFiles(e *query.Expr) bool {
 	switch e.Op {
@@ -107,12 +113,15 @@ func (r *request) choosesFiles(e *query.Expr) bool {
 	}
 }
 
-// takeCensus needs a query that chooses its files.
-func (r *request) takeCensus() (c census) {
-	var sample sampledCensus
+// takeCensus needs a query that chooses its files. Unless whole is set, it counts nothing of a scope that has more than a few.
+func (r *request) takeCensus(whole bool) (c census) {
+	sample := sampledCensus{onlyFew: !whole}
 	for _, shard := range r.shards {
 		for run := range shard.Stack {
 			shard.guard(func() { shard.sampleRun(run, &sample) })
+			if sample.gaveUp() {
+				return c
+			}
 		}
 	}
 	for _, part := range sample.byZeros[sample.zeros:] {
@@ -125,7 +134,7 @@ func (r *request) takeCensus() (c census) {
 func (s *shardView) sampleRun(run int, sample *sampledCensus) {
 	in, newer := s.Stack[run], s.Stack[run+1:]
 	positions := s.inQualifiers(in)
-	for position := positions.Seek(0); position != segment.End && s.spend(costOfTest); position = positions.Seek(position) {
+	for position := positions.Seek(0); position != segment.End && !sample.gaveUp() && s.spend(costOfTest); position = positions.Seek(position) {
 		at := in.At(position)
 		if leadingZeros(at) < sample.zeros {
 			_, position = in.InTier(at.Tier())

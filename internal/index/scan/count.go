@@ -79,7 +79,7 @@ func (c *counter) noteUnsearched(resp *wire.CountResponse) {
 	c.deadline = time.Time{}
 	resp.Oversized = c.countOversized()
 	if len(resp.Counts) == 0 {
-		resp.Obstacles = uint32(c.findObstacles())
+		resp.Obstacles = uint32(c.findObstacles(true))
 	}
 }
 

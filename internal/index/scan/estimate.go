@@ -9,6 +9,8 @@ import (
 const (
 	// sampledFiles put an estimate within an eighth, if they are of one size.
 	sampledFiles = 256
+	// A round's scans add their estimates up, so they share sampledInRound. Each keeps enough for manySampled.
+	sampledInRound, leastSampled = 16 * sampledFiles, manySampled * 3 / 2
 	// sampledWork bounds what is charged for the audits of their qualifiers.
 	sampledWork = time.Millisecond
 	// A sample of manySampled files can do without one.
@@ -60,6 +62,7 @@ type restSample struct {
 func (s *search) sampleRest(reached key) restSample {
 	sample := restSample{share: 1}
 	matching, limit := 0, s.charged()+sampledWork
+	wanted := min(sampledFiles, max(leastSampled, sampledInRound/s.scansInRound()))
 	f := &s.file
 	s.eachByID(s.shards, func() (stop bool) {
 		hit, ok := s.ranker.bestCandidate()
@@ -82,7 +85,7 @@ func (s *search) sampleRest(reached key) restSample {
 			sample.costliest = max(sample.costliest, ahead)
 			sample.files++
 		}
-		if f.err != nil || matching == sampledFiles {
+		if f.err != nil || matching == wanted {
 			sample.share = shareBefore(due, due.rank)
 			return true
 		}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/search/rank"
@@ -71,11 +73,21 @@ func (s *search) serve() error {
 	if s.req.CountOversized && len(s.contentTerms) > 0 {
 		s.resp.Oversized = s.countOversized()
 		if len(s.req.After) == 0 && len(s.resp.Hits) == 0 {
-			s.resp.Obstacles = uint32(s.findObstacles())
+			s.resp.Obstacles = uint32(s.findObstacles(s.takesWholeCensus()))
 		}
 	}
 	s.resp.Work = s.finishWork()
 	return s.err
+}
+
+// scansInRound returns about how many scans of this size the gateway has asked for at once.
+func (s *search) scansInRound() int { return max(1, int(s.req.OfShards)/max(1, len(s.req.Shards))) }
+
+// takesWholeCensus picks some of a round's scans, and others for another query. Every shard is a fair sample of a large scope.
+func (s *search) takesWholeCensus() bool {
+	const inRound = 64
+	scans := uint64(s.scansInRound())
+	return scans <= inRound || len(s.shards) > 0 && (xxhash.Sum64String(s.view.Query)+uint64(s.shards[0].Shard))%scans < inRound
 }
 
 // reportStop says how far the search got before its budget or its time ran out, and what the rest may take.

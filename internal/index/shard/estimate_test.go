@@ -167,3 +167,17 @@ func TestABriefRoundEndsThoughLittleIsCharged(t *testing.T) {
 	require.True(t, brief.OutOfBudget)
 	require.Less(t, cost.Total(brief.Work), cost.Brief(1)+cost.Allowance)
 }
+
+func TestAWideRoundsScansEstimateTheRestFromFewerFiles(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, slowFiles(rand.New(rand.NewPCG(1, 1)), 1000, 2, ""))
+	w.settle(w.shards[0])
+	stopped := func(shards uint32) *wire.Work {
+		resp := w.search(&wire.SearchRequest{View: w.now(slowRegex), Shards: []uint32{0}, OfShards: shards, BudgetUs: 100}, admin)
+		require.True(t, resp.OutOfBudget)
+		return resp.Work
+	}
+	alone, wide := stopped(1), stopped(2000)
+	require.Less(t, wide.IndexNs, alone.IndexNs/2)
+	require.InEpsilon(t, alone.RemainingUs, wide.RemainingUs, 0.3)
+}

@@ -57,3 +57,24 @@ func TestAScopeThatOnlyTwoNOTsChooseBlamesNoBinaryFile(t *testing.T) {
 		require.EqualValues(t, want, w.search(req, admin).Obstacles, source)
 	}
 }
+
+func TestFewOfAWideRoundsScansTakeTheCensusOfALargeScope(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(400, "binary\x00"))
+	w.push(2, map[string]string{"lone.c": "a\x00binary"})
+	const queries = 200
+	blaming := func(scope string, shards uint32) (count int) {
+		for i := range queries {
+			req := all(w.now(fmt.Sprint("absent", i, " ", scope)))
+			req.Shards, req.OfShards, req.CountOversized = []uint32{0}, shards, true
+			if query.Obstacles(w.search(req, admin).Obstacles) == query.BinarySources {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, queries, blaming("path:*.go", 64))
+	require.InDelta(t, queries/10, blaming("path:*.go", 640), queries/20)
+	require.Equal(t, queries, blaming("path:*.c", 640), "no other scan may have a file of a small scope")
+	require.Zero(t, blaming("path:*.rs", 640))
+}

@@ -91,7 +91,7 @@ func firstRound(view *wire.View) *wire.SearchRequest {
 	return &wire.SearchRequest{
 		View: view, Shards: []uint32{0}, Limit: fanout.Quota(api.DefaultLimit+1, 1, clusterShards), Inline: inlineHits,
 		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
-		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true,
+		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true, OfShards: clusterShards,
 	}
 }
 
