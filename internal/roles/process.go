@@ -31,6 +31,8 @@ type role struct {
 	data, store bool
 	// waits says that the role mostly waits, and so keeps to fewThreads.
 	waits bool
+	// hugePages is for a role that reads a little of very many objects.
+	hugePages bool
 	// run returns when its context ends. It usually ends with process.serve.
 	run func(context.Context, *process) error
 }
@@ -147,6 +149,9 @@ const fewThreads = 4
 func (r role) tuneRuntime() {
 	linguist.ShelveTokens()
 	if os.Getenv("GOGC") == "" {
+		if r.hugePages {
+			headroom.PreferHugePages()
+		}
 		headroom.Keep()
 	}
 	if r.waits && os.Getenv("GOMAXPROCS") == "" {

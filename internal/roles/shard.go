@@ -33,7 +33,7 @@ func shardCommand() *cobra.Command {
 	cmd := role{
 		use: "shard", short: "Run a shard process",
 		long: "A shard process hosts the replicas that the catalog gives it. Its folder is only a cache.",
-		port: shardPort, data: true, store: true,
+		port: shardPort, data: true, store: true, hugePages: true,
 		run: func(ctx context.Context, p *process) error {
 			if min(config.CheckpointEvery, config.ScrubEvery) <= 0 {
 				return errors.New("--checkpoint-every and --scrub-every must be above zero")

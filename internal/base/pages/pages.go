@@ -1,4 +1,4 @@
-// Package pages makes room for very long texts without stopping the process.
+// Package pages makes room for very long texts without stopping the process, and asks the kernel for huge pages.
 //
 // Go can't interrupt a goroutine while it copies or clears memory, and the first write to a page can take tens of microseconds.
 // So a copy of megabytes into new memory holds up the garbage collector, and with it every request that allocates.

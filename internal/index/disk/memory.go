@@ -1,6 +1,10 @@
 package disk
 
-import "github.com/edsrzf/mmap-go"
+import (
+	"github.com/edsrzf/mmap-go"
+
+	"github.com/spur-search/spur/internal/base/pages"
+)
 
 // minOffHeap keeps large tables, 500 MB for a full shard's locations, off the Go heap,
 // where they would raise the collector's goal in proportion.
@@ -23,7 +27,7 @@ func Allocate(size int) *Memory {
 func allocate(size int) *Memory {
 	if size >= minOffHeap {
 		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
-			preferHugePages(mapping)
+			pages.PreferHuge(mapping)
 			return &Memory{mapping, mapping}
 		}
 	}

@@ -4,6 +4,4 @@ package disk
 
 import "os"
 
-func preferHugePages([]byte) {}
-
 func flushing(file *os.File) WriteFile { return file }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package pages
+
+// PreferHuge does nothing, since only Linux takes such advice.
+func PreferHuge([]byte) {}
