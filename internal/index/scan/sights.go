@@ -26,6 +26,8 @@ type Sights struct {
 // contentSights is the part of Sights for one segment.
 type contentSights struct {
 	segment *segment.Segment
+	// isPlaced is set once some doc has had a location.
+	isPlaced bool
 	// public has the docs that have a live public location at the newest epoch.
 	public  segment.Sight
 	endings segment.Endings
@@ -95,6 +97,24 @@ func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer 
 	return all
 }
 
+// IsPlaced reports whether a doc of one of the segments may have a location. If none has, it is only staged.
+func (all *Sights) IsPlaced(index int) bool { return all.contents[index].isPlaced }
+
+// Placed takes the segments that the Sights are of. It returns both without those that are only staged, in which no request can find anything.
+func (all *Sights) Placed(contents []Content) ([]Content, *Sights) {
+	if !slices.ContainsFunc(all.contents, func(in contentSights) bool { return !in.isPlaced }) {
+		return contents, all
+	}
+	placed, own := make([]Content, 0, len(contents)), *all
+	own.contents = make([]contentSights, 0, len(contents))
+	for i, in := range all.contents {
+		if in.isPlaced {
+			placed, own.contents = append(placed, contents[i]), append(own.contents, in)
+		}
+	}
+	return placed, &own
+}
+
 // derivation is the state of NewSights.
 type derivation struct {
 	*Sights
@@ -137,7 +157,7 @@ func (d *derivation) earlierOf(in *Content) (contentSights, *Sights) {
 
 func (d *derivation) sightsOf(in *Content) contentSights {
 	known, from := d.earlierOf(in)
-	next := contentSights{segment: in.Segment, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
+	next := contentSights{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
 	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
 	for i, run := range d.stack {
@@ -151,6 +171,7 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 		var positions locations.Positioner
 		var private []listedDoc
 		for doc, span := range d.inBoth(in.Segment, run) {
+			next.isPlaced = next.isPlaced || span.Tiers() != 0
 			for list, position := range positions.Private(span) {
 				private = append(private, listedDoc{list, run.At(position).Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
 			}

@@ -211,6 +211,9 @@ func (h *history) accept(repo uint32) *wire.Push {
 		}
 	}
 	p := h.newPush(repo, files)
+	if p.Seq%3 == 0 { // Its segments are kept apart.
+		p.Bundles = []*wire.BundleRef{{}, {}}
+	}
 	if h.IntN(2) == 0 {
 		h.reuseEpochs[p] = h.epoch()
 		for _, at := range h.live(h.epoch()) {

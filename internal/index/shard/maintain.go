@@ -278,15 +278,26 @@ type keptDoc struct {
 	grammars segment.Grammars
 }
 
+// mergeOutput says what becomes of a merge's segment.
+type mergeOutput struct {
+	// With more text than unindexedLimit, it goes to a file.
+	unindexedLimit    int64
+	quiet, ofHugePush bool
+}
+
 func (s *Shard) contentMerge(inputs []content, quiet bool) job {
+	s.copied = s.now()
+	return s.mergeContents(inputs, mergeOutput{unindexedLimit: s.unindexedLimit(), quiet: quiet})
+}
+
+func (s *Shard) mergeContents(inputs []content, output mergeOutput) job {
 	parts := make([]*part, len(inputs))
 	segments := make([]*segment.Segment, len(inputs))
 	for i, c := range inputs {
 		parts[i], segments[i] = c.part, c.Segment
 	}
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
-	large := textBytes(inputs) > s.unindexedLimit() || slices.ContainsFunc(inputs, isIndexedFile)
-	s.copied = s.now()
+	large := textBytes(inputs) > output.unindexedLimit || slices.ContainsFunc(inputs, isIndexedFile)
 	return s.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		kept, err := s.docsToKeep(ctx, snap, inputs)
 		if err != nil {
@@ -300,7 +311,8 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 		}
 		var merged []content
 		if len(order) > 0 {
-			at := s.mergedPlace(parts, large, quiet)
+			at := s.mergedPlace(parts, large, output.quiet)
+			at.ofHugePush = output.ofHugePush
 			seg, err := segment.Merge(ctx, at.target(segmentExt), sources.inputs(), order)
 			if err != nil {
 				return err

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -184,11 +183,9 @@ func tieredSuffix(n int, size func(int) int64) int {
 	return from
 }
 
-// freeContents returns the segments that no merge has claimed, largest first. Outdated ones
-// have merges of their own. The caller holds write.
+// freeContents returns the segments that Maintain may merge, largest first. The caller holds write.
 func (s *Shard) freeContents() ([]content, []weight) {
-	free := slices.DeleteFunc(slices.Clone(s.current.contents), func(c content) bool { return c.claimed || c.Outdated() })
-	slices.SortFunc(free, func(a, b content) int { return cmp.Compare(b.Size(), a.Size()) })
+	free := s.unclaimed(false)
 	weights := make([]weight, len(free))
 	for i, c := range free {
 		weights[i] = s.weigh(c.part)
@@ -212,7 +209,7 @@ func (s *Shard) isWorthKeepingSlots(text int) bool {
 	defer s.write.Unlock()
 	waiting := int64(text)
 	for _, c := range s.current.contents {
-		if !c.Indexed() {
+		if !c.Indexed() && !c.ofHugePush {
 			waiting += c.TextBytes()
 		}
 	}

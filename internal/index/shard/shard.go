@@ -96,6 +96,7 @@ type Shard struct {
 	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
+	hugePushes int       // counts those among staged
 	holds      int       // see HoldContent
 
 	// keepsOnly is set while Cut has the shard. Merges then drop all other blobs.
@@ -104,7 +105,7 @@ type Shard struct {
 	lastSave *manifestFile // under saving
 	pushed   atomic.Int64  // see Saved.Pushed
 	searched atomic.Bool
-	// largeStages counts the calls of Stage that are at work on a large push.
+	// largeStages counts the calls of Stage that are at work on a large push of one bundle.
 	largeStages atomic.Int32
 	// mergingBuffered says that a small push is in mergeBuffered.
 	mergingBuffered atomic.Bool
@@ -180,8 +181,25 @@ func (s *Shard) Snapshot(*wire.View) (scan.Snapshot, error) {
 		return scan.Snapshot{}, ErrEpoch
 	}
 	return scan.Snapshot{
-		Shard: snap.Shard, Contents: snap.searchable, Stack: snap.stack, Sights: snap.sights, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: snap,
+		Shard: snap.Shard, Contents: snap.placed, Stack: snap.stack, Sights: snap.placedSights, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: searched{snap},
 	}, nil
+}
+
+// searched is a snapshot as a search has it, without the segments that are only staged.
+type searched struct{ snapshot }
+
+// Find implements scan.Holder.
+func (s searched) Find(id blob.ID) (index int, doc uint32, ok bool) {
+	for i := range s.contents {
+		if !s.sights.IsPlaced(i) {
+			continue
+		}
+		if doc, ok := s.contents[i].Find(id); ok && !s.contents[i].isDropping(doc) {
+			return index, doc, true
+		}
+		index++
+	}
+	return 0, 0, false
 }
 
 // Answers implements scan.Holder.

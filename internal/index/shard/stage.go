@@ -28,7 +28,7 @@ const (
 	smallSlice = 512 << 10
 	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
 	batchBytes = 8 << 20
-	batchOps   = 4096
+	batchOps   = 16384
 	// maxUnwritten is four times what waits in memory while the disk keeps up.
 	maxUnwritten = 8 * segment.BufferedText
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
@@ -44,6 +44,8 @@ var largeBatches = sync.OnceValue(func() *semaphore.Weighted { return semaphore.
 // already in the version, where no search finds it for want of a location.
 type stagedPush struct {
 	repo uint32
+	// isHuge means that it has several bundles.
+	isHuge bool
 	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
 	pins map[blob.ID]struct{}
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
@@ -141,8 +143,10 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice && s.NamedBytes(ops) <= smallSlice {
 			return s.stageBatch(ctx, sched.Staging, p, batches[0])
 		}
-		s.largeStages.Add(1)
-		defer s.largeStages.Add(-1)
+		if !p.isHuge {
+			s.largeStages.Add(1)
+			defer s.largeStages.Add(-1)
+		}
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
 			group.Go(func() error {
@@ -197,6 +201,9 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 		p = &stagedPush{repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
 		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
 		s.staged[push.Seq] = p
+		if p.isHuge = len(push.Bundles) > 1; p.isHuge {
+			s.hugePushes++
+		}
 	}
 	for _, op := range ops {
 		id := blob.ID(op.Blob)
@@ -229,6 +236,9 @@ func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, 
 		if err != nil {
 			return err
 		}
+		if p.isHuge {
+			return s.mergeKeptApart(ctx)
+		}
 		return s.mergeBuffered(ctx, lane)
 	})
 	if err != nil {
@@ -251,7 +261,7 @@ func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclas
 	defer snap.Release()
 
 	var events []locations.Event
-	added := newContent{store: s.addContent}
+	added := newContent{store: func(ctx context.Context, docs []segment.Doc) error { return s.addSegment(ctx, docs, p.isHuge) }}
 	index := func(id blob.ID, ops []*wire.Op) error {
 		file := newClassifier(snap.version, id)
 		defer file.free()
@@ -305,6 +315,10 @@ func (p *stagedPush) event(op *wire.Op) locations.Event {
 
 // addContent makes a segment of docs and adds it to the version.
 func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
+	return s.addSegment(ctx, docs, false)
+}
+
+func (s *Shard) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush bool) error {
 	if len(docs) == 0 {
 		return nil
 	}
@@ -314,9 +328,10 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 		size += len(doc.Text)
 	}
 	at := s.newPlace(size > segment.BufferedText/2)
+	at.ofHugePush = ofHugePush
 	var seg *segment.Segment
 	var err error
-	if !at.onDisk && s.isWorthKeepingSlots(size) {
+	if !at.onDisk && !ofHugePush && s.isWorthKeepingSlots(size) {
 		seg, err = segment.BuildSearched(ctx, docs)
 	} else {
 		seg, err = buildSegment(ctx, at.target(segmentExt), docs)
@@ -326,6 +341,7 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 	}
 	c := at.content(seg)
 	defer c.letGo()
+	seg.Find(blob.ID{}) // The first call builds a table, which would otherwise be done under the lock.
 
 	s.write.Lock()
 	defer s.write.Unlock()
@@ -397,6 +413,9 @@ func (s *Shard) unstage(seq uint64) {
 		return
 	}
 	delete(s.staged, seq)
+	if p.isHuge {
+		s.hugePushes--
+	}
 	for id := range p.pins {
 		s.pins[id]--
 		if s.pins[id] == 0 {

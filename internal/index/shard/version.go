@@ -40,6 +40,8 @@ type part struct {
 	onDisk bool
 	// madeWhileBusy means that it was made while the shard was changing.
 	madeWhileBusy bool
+	// ofHugePush marks a segment that may be kept apart.
+	ofHugePush bool
 
 	// Under Shard.write.
 	claimed bool  // by a merge
@@ -56,10 +58,10 @@ func (p *part) letGo() {
 
 // place says where a new part goes, and what the policy is to know of it.
 type place struct {
-	name                  string
-	base                  disk.Path // name, with its folder
-	made, deadSince       time.Time
-	onDisk, madeWhileBusy bool
+	name                              string
+	base                              disk.Path // name, with its folder
+	made, deadSince                   time.Time
+	onDisk, madeWhileBusy, ofHugePush bool
 }
 
 func randomName() string {
@@ -104,6 +106,7 @@ func (p place) target(ext string) disk.Path {
 
 func (p place) part(data partData, files []disk.Stored) *part {
 	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, madeWhileBusy: p.madeWhileBusy}
+	made.ofHugePush = p.ofHugePush
 	made.written.Store(p.onDisk)
 	made.hold()
 	return made
@@ -141,7 +144,10 @@ type version struct {
 	searchable []scan.Content
 	// sights is nil until the shard is open.
 	sights *scan.Sights
-	stats  Stats
+	// placed and placedSights are what searches get of those two.
+	placed       []scan.Content
+	placedSights *scan.Sights
+	stats        Stats
 	// outdated means that some segment is of an earlier release.
 	outdated bool
 	// unwritten is the size of the segments that are only in memory.
@@ -256,6 +262,9 @@ func (s *Shard) nextSights(contents []content, runs []run, prepared ...*scan.Sig
 func (s *Shard) installWith(sights *scan.Sights, contents []content, runs []run, also func()) {
 	old, next := s.current, newVersion(contents, runs)
 	next.sights = sights
+	if sights != nil {
+		next.placed, next.placedSights = sights.Placed(next.searchable)
+	}
 	for p := range next.parts() {
 		p.hold()
 	}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// A huge push comes in many bundles, and may take minutes to stage. Until it is published its segments are kept apart.
+//
+// Searches skip a segment in which no doc has a location. One small push merged into it would end that, so Maintain leaves
+// these segments alone. The push merges them itself, as it goes and in its own lane. So it can't
+// outrun its merges however busy the cores are, and small pushes never wait for them.
+
+// isKeptApart reports whether one of the current segments is still only a huge push's. The caller holds write.
+func (s *Shard) isKeptApart(index int) bool {
+	c := &s.current.contents[index]
+	// Only Maintain collects what a push that was given up has left, or frees memory by writing files.
+	needsMaintain := s.hugePushes == 0 || c.dead > 0 || s.current.unwritten > maxUnwritten/2
+	return c.ofHugePush && !needsMaintain && !s.current.sights.IsPlaced(index)
+}
+
+// unclaimed returns the segments that no merge has, and that are kept apart or not, largest first.
+// Outdated ones have merges of their own. The caller holds write.
+func (s *Shard) unclaimed(keptApart bool) []content {
+	free := make([]content, 0, len(s.current.contents))
+	for i, c := range s.current.contents {
+		if !c.claimed && !c.Outdated() && s.isKeptApart(i) == keptApart {
+			free = append(free, c)
+		}
+	}
+	slices.SortFunc(free, func(a, b content) int { return cmp.Compare(b.Size(), a.Size()) })
+	return free
+}
+
+// mergeKeptApart keeps those segments few. No search pays for them, so it rewrites a byte only each time that they grow by fanIn.
+func (s *Shard) mergeKeptApart(ctx context.Context) error {
+	s.write.Lock()
+	all := s.unclaimed(true)
+	inputs := all[tieredSuffix(len(all), func(i int) int64 { return all[i].Size() }):]
+	if unindexed := slices.DeleteFunc(slices.Clone(all), content.Indexed); len(inputs) == 0 && textBytes(unindexed) > segment.BufferedText {
+		inputs = unindexed
+	}
+	var merge job
+	if len(inputs) > 0 {
+		merge = s.mergeContents(inputs, mergeOutput{unindexedLimit: segment.BufferedText, ofHugePush: true})
+	}
+	s.write.Unlock()
+	if merge == nil {
+		return nil
+	}
+	return merge(ctx)
+}
