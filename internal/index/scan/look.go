@@ -22,6 +22,9 @@ func (r *request) look() {
 	// No query could spare this work, so it doesn't make a round less brief.
 	spendLimit := r.spendLimit
 	r.spendLimit = 0
+	if own := r.run.Ranker.Lists; own != nil && own.GetCardinality() <= fewLists {
+		r.fewOwnLists = own.ToArray()
+	}
 	for _, s := range r.shards {
 		s.runSights, s.contentSights = r.runSightLists.Make(len(s.Stack)), r.contentSightLists.Make(len(s.Contents))
 		if !r.run.Ranker.Admin && r.err == nil {
@@ -39,59 +42,96 @@ func (r *request) look() {
 	r.blind = r.err != nil
 }
 
+// lookAt shares the public sight of each part, unless the caller's differs from it. In most small parts it doesn't.
 func (s *shardView) lookAt() {
-	runSights, contentSights := s.runSightArena.Make(len(s.Stack)), s.contentSightArena.Make(len(s.Contents))
-	ownLists := s.listArena.Make(len(s.Stack))
-	s.ownLists = ownLists
-	for i := range s.Contents {
-		contentSights[i] = s.publicSightOf(&s.Sights.contents[i])
-	}
+	epoch := s.view.ContentEpoch
+	s.ownLists = s.listArena.Make(len(s.Stack))
 	for i, run := range s.Stack {
 		lives := s.Sights.lives[i]
-		ownLists[i] = s.ownListsAmong(lives.Lists())
-		runSights[i] = lives.SightAt(run, s.view.ContentEpoch, ownLists[i], &s.scratch, s.scratch.Spend)
-	}
-	s.withhold(runSights)
-	for i, run := range s.Stack {
-		sight, lists := &runSights[i], ownLists[i]
-		for j := range contentSights {
-			s.addOwnDocs(&contentSights[j], &s.Sights.contents[j].private[i], lists, sight)
+		s.ownLists[i] = s.ownListsAmong(lives)
+		if len(s.ownLists[i]) == 0 && len(s.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
+			s.runSights[i] = lives.Public()
+			continue
 		}
-		if sight.Estimate() < int(run.Positions()) || run.BorrowsIndex() {
-			s.runSights[i] = sight
-		}
+		s.runSights[i] = s.runSightArena.New()
+		*s.runSights[i] = lives.SightAt(run, epoch, s.ownLists[i], &s.scratch, s.scratch.Spend)
 	}
+	s.withhold()
 	for i, in := range s.Contents {
-		if contentSights[i].Len() < int(in.Len()) {
-			s.contentSights[i] = &contentSights[i]
+		if sight := s.contentSightOf(&s.Sights.contents[i]); sight.Len() < int(in.Len()) {
+			s.contentSights[i] = sight
+		}
+	}
+	for i, run := range s.Stack {
+		if s.runSights[i].Estimate() == int(run.Positions()) && !run.BorrowsIndex() {
+			s.runSights[i] = nil
 		}
 	}
 }
 
-// publicSightOf returns the docs that have a public location at the content epoch. It also has those that gained one later, and have it still.
-func (r *request) publicSightOf(in *contentSights) segment.Sight {
-	sight := in.public.Fork(&r.scratch)
-	for doc := range in.endings.At(r.view.ContentEpoch) {
-		if !r.spend(costOfTest) {
-			break
+// contentSightOf returns the docs that have a location in the sights of the runs. It also has those that gained a public one later, and have it still.
+func (s *shardView) contentSightOf(in *contentSights) *segment.Sight {
+	const costOfDoc, docsAtOnce = 5, 4096
+	sight := &in.public
+	ownSight := func() *segment.Sight {
+		if sight == &in.public {
+			sight = s.contentSightArena.New()
+			*sight = in.public.Fork(&s.scratch)
 		}
-		sight.Add(in.segment.Extent(doc))
+		return sight
+	}
+	for doc := range in.endings.At(s.view.ContentEpoch) {
+		if !s.spend(costOfTest) {
+			return sight
+		}
+		ownSight().Add(in.segment.Extent(doc))
+	}
+	for run, lists := range s.ownLists {
+		if len(lists) == 0 {
+			continue
+		}
+		private := &in.private[run]
+		for first, end := range private.rangesOf(lists) {
+			for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
+				if !s.spend(len(docs) * costOfDoc) {
+					return sight
+				}
+				s.runSights[run].AddDocs(ownSight(), docs)
+			}
+		}
 	}
 	return sight
 }
 
-// ownListsAmong returns the caller's reader lists that are among some.
-func (r *request) ownListsAmong(lists *roaring.Bitmap) locations.List {
+// If a caller and a run each have up to fewLists, those are compared as plain numbers. Bitmaps are quicker only for more.
+const fewLists = 512
+
+// ownListsAmong returns the caller's reader lists that are among a run's.
+func (r *request) ownListsAmong(lives *locations.Lives) locations.List {
 	own := r.run.Ranker.Lists
-	if own == nil || !own.Intersects(lists) {
+	switch {
+	case own == nil || len(lives.Lists()) == 0:
+		return nil
+	case r.fewOwnLists == nil || len(lives.Lists()) > fewLists:
+		return commonLists(own, lives.ListSet())
+	}
+	r.shared = r.shared[:0]
+	for i := range lives.Lists().IndexesIn(r.fewOwnLists) {
+		r.shared = append(r.shared, r.fewOwnLists[i])
+	}
+	return r.numbers.Clone(r.shared)
+}
+
+func commonLists(a, b *roaring.Bitmap) locations.List {
+	if !a.Intersects(b) {
 		return nil
 	}
-	return roaring.And(own, lists).ToArray()
+	return roaring.And(a, b).ToArray()
 }
 
 // withhold takes the view's withheld repositories out of the sights of the runs of the shard, before the caller's own docs are found.
 // One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
-func (s *shardView) withhold(sights []locations.Sight) {
+func (s *shardView) withhold() {
 	for _, repo := range s.view.Withheld {
 		if own := s.run.Ranker.Lists; own == nil || !own.Contains(s.Table.Word(repo, s.view.ContentEpoch).List()) {
 			continue
@@ -101,23 +141,10 @@ func (s *shardView) withhold(sights []locations.Sight) {
 				if !s.spend(costOfTest) {
 					return
 				}
-				if sights[i].Has(position) {
-					sights[i].Remove(run, position)
+				if s.runSights[i].Has(position) {
+					s.runSights[i].Remove(run, position)
 				}
 			}
-		}
-	}
-}
-
-// addOwnDocs adds those of a run's private docs whose positions are in the caller's sight of it, given their lists.
-func (r *request) addOwnDocs(sight *segment.Sight, private *privateDocs, lists locations.List, positions *locations.Sight) {
-	const costOfDoc, docsAtOnce = 5, 4096
-	for first, end := range private.rangesOf(lists) {
-		for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
-			if !r.spend(len(docs) * costOfDoc) {
-				return
-			}
-			positions.AddDocs(sight, docs)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 
 // Sift passes on those of some lines that may satisfy a query, a few at a time. found may overwrite them.
 func (s *Sieve) Sift(q *Query, among *Subset, sc *Scratch, found func(lines []uint32)) {
-	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.mesh()}
+	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.keptMesh()}
 	lines := sc.takeBlocks()
 	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
 		lines = appendBits(lines[:0], line&^63, f.sift(line/64))
@@ -91,7 +91,7 @@ type sifting struct {
 	sieve   *Sieve
 	scratch *Scratch
 	among   *Subset
-	mesh    mesh
+	mesh    *mesh
 }
 
 // sift returns which of a word's lines pass. It yields now and then. Once the request is to stop, all of an unsigned word do.
@@ -107,7 +107,7 @@ func (f *sifting) sift(word uint32) uint64 {
 		}
 		f.sieve.sign(word, f.scratch)
 	}
-	return f.keep(&f.mesh, page.rows[column:], lines)
+	return f.keep(f.mesh, page.rows[column:], lines)
 }
 
 func (f *sifting) keep(m *mesh, rows []uint64, lines uint64) uint64 {
@@ -141,6 +141,14 @@ type mesh struct {
 	op   planner.Op
 	rows []uint16
 	kids []mesh
+}
+
+// keptMesh is mesh for a root, which every run of every shard asks for.
+func (c *clause) keptMesh() *mesh {
+	if c.sieveMesh.Load() == nil {
+		c.sieveMesh.Store(new(c.mesh()))
+	}
+	return c.sieveMesh.Load()
 }
 
 func (c *clause) mesh() mesh {
