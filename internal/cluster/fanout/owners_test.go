@@ -395,6 +395,23 @@ func TestTheOtherOwnersShareTheRangeOfOneThatIsBypassed(t *testing.T) {
 	})
 }
 
+func TestAStragglerIsHedgedSoonAfterTheBulkOfItsDeparture(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		defer time.Sleep(2 * pingTimeout)
+		const usual = 10 * time.Millisecond
+		c := newWideCluster()
+		for i := range c.processes {
+			c.processes[i].slowBy(usual)
+		}
+		pause(&c.processes[1].way) // The first departure goes to the odd twins.
+		c.processes[0].slowBy(0)
+		began := time.Now()
+		require.Equal(t, c.shards, c.search(t, c.gateways[0].Spread, &wire.View{}).answered)
+		require.Equal(t, usual+hedgeStep, time.Since(began))
+		require.EqualValues(t, widePairs+1, c.gateways[0].calls.Load())
+	})
+}
+
 func TestSlowOwnersDoNotBringBackDirectCalls(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

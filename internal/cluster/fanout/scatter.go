@@ -108,7 +108,9 @@ type scatterer[Resp answer] struct {
 	parts []part[Resp]
 	// lateAfter is how long a call may take before it is hedged. It is zero while that isn't known: a
 	// query that is slow everywhere is left alone, as under load hedging would double it.
-	lateAfter  time.Duration
+	lateAfter time.Duration
+	// median is the median call's time, once that is known.
+	median     time.Duration
 	firstCalls int
 	// askedAgain says that some shards have had a second call.
 	askedAgain bool
@@ -196,12 +198,17 @@ func (s *scatterer[Resp]) gather(ctx context.Context) {
 }
 
 // enoughAnswers returns how many answers to take at once. Waking for each would cost a wide request more than reading it does.
-// While only first calls are in flight, every one is needed, and none is late before half have answered.
+// While only first calls are in flight, every one is needed, and only the median and the bulk say which are late.
 func (s *scatterer[Resp]) enoughAnswers() int {
 	if s.departures == nil || s.askedAgain {
 		return 1
 	}
-	return (len(s.inFlight) + 1) / 2
+	for _, mark := range []int{s.half(), s.bulk()} {
+		if len(s.parts) < mark {
+			return min(len(s.inFlight), mark-len(s.parts))
+		}
+	}
+	return len(s.inFlight)
 }
 
 func (s *scatterer[Resp]) reviewIn(wait time.Duration) {
@@ -376,66 +383,5 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 	if s.brief {
 		c.peer.time(c.took)
 	}
-	isMedian := s.firstCalls != 1 && len(s.parts) == (s.firstCalls+1)/2
-	if isMedian {
-		s.setLateAfter(c.took)
-	}
-}
-
-// setLateAfter works out from the median call's time when the others are late.
-func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
-	least := s.hedge
-	if s.brief {
-		least = leastLate
-	}
-	s.lateAfter = max(least, s.lateFactor()*median)
-	s.reviewIn(min(s.lateAfter-median, s.hedge))
-}
-
-// hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
-func (s *scatterer[Resp]) hedgeLate() {
-	var late []*group
-	var usualQuiet time.Duration
-	if s.departures != nil {
-		usualQuiet = 2 * longestGap // A process says nothing between the departures that go to it.
-	}
-	now := clock()
-	for c := range s.inFlight {
-		took := now - c.began
-		h := c.peer.read()
-		quiet := now - h.heard
-		if min(took, quiet) >= pingAfter {
-			c.peer.ping()
-		}
-		if c.hedged || !c.needed() {
-			continue
-		}
-		overdue := s.lateAfter > 0 && took >= s.lateAfter
-		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := h.seemsGone() || overdue && (stuck || c.spendHedge())
-		if hedges {
-			c.hedged = true
-			late = append(late, c.groups...)
-		}
-		if (hedges || overdue) && quiet >= max(took, usualQuiet) {
-			c.peer.ping() // Other requests then avoid it until its stall is over.
-		}
-	}
-	if len(late) == 0 {
-		return
-	}
-	var wait time.Duration
-	if s.departures != nil {
-		wait = s.departures.forHedges(len(late))
-	}
-	before := len(s.inFlight)
-	s.launch(late, wait)
-	hedgedCalls.Add(float64(len(s.inFlight) - before))
-}
-
-// spendHedge charges a hedge to the twin that would get most of the call's shards, and reports whether
-// its budget allowed that. With no twin left to ask, a hedge is only a ping, and is free.
-func (c *call) spendHedge() bool {
-	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
-	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
+	s.learnLateness(c.took)
 }

@@ -1,0 +1,82 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/hedge"
+)
+
+// half and bulk count a request's first calls. The bulk leaves out as many as the budget of hedges can bear.
+func (s *scatterer[Resp]) half() int { return (s.firstCalls + 1) / 2 }
+func (s *scatterer[Resp]) bulk() int { return s.firstCalls - s.firstCalls/hedge.CallsPerHedge }
+
+// learnLateness takes the time of a call that has just answered, and works out from it when the others are late.
+//
+// At first that is some times the median. But the calls of a departure have a delay in common, since each waits for
+// the others in its packet, and a multiple of that says nothing. So once their bulk is in, the rest get only as long again as the bulk took beyond the median.
+func (s *scatterer[Resp]) learnLateness(took time.Duration) {
+	least := s.hedge
+	if s.brief {
+		least = leastLate
+	}
+	switch answers := len(s.parts); {
+	case answers == s.half() && s.firstCalls != 1:
+		s.median = took
+		s.lateAfter = max(least, s.lateFactor()*took)
+	case answers == s.bulk() && s.brief && s.departures != nil:
+		fence := took + max(hedgeStep, took-s.median)
+		s.lateAfter = max(least, min(s.lateAfter, fence))
+	default:
+		return
+	}
+	s.reviewIn(min(max(time.Microsecond, s.lateAfter-took), s.hedge))
+}
+
+// hedgeLate asks the twins of late peers, within the twins' budgets, and of those that seem gone in any case.
+func (s *scatterer[Resp]) hedgeLate() {
+	var late []*group
+	var usualQuiet time.Duration
+	if s.departures != nil {
+		usualQuiet = 2 * longestGap // A process says nothing between the departures that go to it.
+	}
+	now := clock()
+	for c := range s.inFlight {
+		took := now - c.began
+		h := c.peer.read()
+		quiet := now - h.heard
+		if min(took, quiet) >= pingAfter {
+			c.peer.ping()
+		}
+		if c.hedged || !c.needed() {
+			continue
+		}
+		overdue := s.lateAfter > 0 && took >= s.lateAfter
+		stuck := took >= s.stuckFrom && c.peerServesNobody()
+		hedges := h.seemsGone() || overdue && (stuck || c.spendHedge())
+		if hedges {
+			c.hedged = true
+			late = append(late, c.groups...)
+		}
+		if (hedges || overdue) && quiet >= max(took, usualQuiet) {
+			c.peer.ping() // Other requests then avoid it until its stall is over.
+		}
+	}
+	if len(late) == 0 {
+		return
+	}
+	var wait time.Duration
+	if s.departures != nil {
+		wait = s.departures.forHedges(len(late))
+	}
+	before := len(s.inFlight)
+	s.launch(late, wait)
+	hedgedCalls.Add(float64(len(s.inFlight) - before))
+}
+
+// spendHedge charges a hedge to the twin that would get most of the call's shards, and reports whether
+// its budget allowed that. With no twin left to ask, a hedge is only a ping, and is free.
+func (c *call) spendHedge() bool {
+	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
+	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
+}
