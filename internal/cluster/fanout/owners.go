@@ -118,9 +118,9 @@ func (o *Owners) judge(judged *owner, event func(*standing)) {
 	}
 }
 
-// judgeBeaten notes that this gateway has done a part sooner than its owner.
-func (o *Owners) judgeBeaten(beaten *owner) {
-	o.judge(beaten, func(s *standing) { s.lose(o.maySpareAnother()) })
+// judgeBeaten notes that this gateway has done a part sooner than its owner. The part began at a reading of clock.
+func (o *Owners) judgeBeaten(beaten *owner, began time.Duration) {
+	o.judge(beaten, func(s *standing) { s.lose(began, clock(), o.maySpareAnother()) })
 }
 
 // maySpareAnother lets a quarter of the gateways, rounded up, be bypassed as slow. Like the two below, it needs the lock.

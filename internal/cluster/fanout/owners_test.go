@@ -412,6 +412,23 @@ func TestAStragglerIsHedgedSoonAfterTheBulkOfItsDeparture(t *testing.T) {
 	})
 }
 
+func TestOneBriefStallGetsNoOwnerBypassed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		searcher, stalled := &c.gateways[0], &c.gateways[1]
+		stalled.in.slowBy(longStall / 2)
+		var searches sync.WaitGroup
+		for range 2 * lossesToBypass {
+			searches.Go(func() { c.search(t, searcher.Owners, &wire.View{}) })
+		}
+		searches.Wait()
+		require.EqualValues(t, 2*lossesToBypass*2*leastRange, searcher.calls.Swap(0), "each of its parts was raced")
+		stalled.in.slowBy(0)
+		c.search(t, searcher.Owners, &wire.View{})
+		require.EqualValues(t, leastRange, searcher.calls.Load())
+	})
+}
+
 func TestSlowOwnersDoNotBringBackDirectCalls(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

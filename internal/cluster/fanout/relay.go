@@ -174,7 +174,7 @@ func (r *relay[A]) complete(ctx context.Context, p portion, got reply[A]) delive
 	}
 	d := r.deliverDirectly(ctx, r.plan, rest)
 	if foundMore := len(d.answers[0].GetAnswered()) > 0; foundMore {
-		r.judgeBeaten(p.owner)
+		r.judgeBeaten(p.owner, r.began)
 	}
 	if got.err == nil {
 		d.answers = append(d.answers, got.answer)
@@ -214,7 +214,7 @@ func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A])
 			}
 		case d := <-own:
 			if p.isAnsweredBy(d.answers[0]) {
-				r.judgeBeaten(p.owner)
+				r.judgeBeaten(p.owner, r.began)
 			}
 			return d
 		}

@@ -3,8 +3,10 @@ package fanout
 import "time"
 
 const (
-	// An owner is bypassed once it has lost lossesToBypass races running.
+	// An owner is bypassed once it has lost lossesToBypass races running, over at least longStall. One brief stall
+	// loses all races that are in flight, and is over by the time that they are counted.
 	lossesToBypass = 3
+	longStall      = 100 * time.Millisecond
 	// It then gets a trial every trialEvery, and is used again after trialsToReturn good ones running.
 	// One would be too few: a starved gateway is quick whenever it happens to run.
 	trialEvery     = 200 * time.Millisecond
@@ -39,8 +41,8 @@ type standing struct {
 	use use
 	// streak counts the races that it has lost running, or while it is bypassed the trials that it has passed.
 	streak int
-	// nextTrial is a reading of clock.
-	nextTrial time.Duration
+	// These are readings of clock. losingSince is when the first part of a streak of losses began.
+	losingSince, nextTrial time.Duration
 }
 
 // win takes a whole answer that came before this gateway's own.
@@ -51,12 +53,15 @@ func (s *standing) win() {
 }
 
 // lose takes a part of which this gateway did some or all, because the owner hadn't.
-func (s *standing) lose(maySpare bool) {
+func (s *standing) lose(began, now time.Duration, maySpare bool) {
 	if s.use != inUse {
 		return
 	}
+	if s.streak == 0 {
+		s.losingSince = began
+	}
 	s.streak++
-	if s.streak >= lossesToBypass && maySpare {
+	if s.streak >= lossesToBypass && now-s.losingSince >= longStall && maySpare {
 		s.use, s.streak = bypassedAsSlow, 0
 	}
 }
