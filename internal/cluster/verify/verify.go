@@ -91,7 +91,7 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store,
 	if err != nil {
 		return nil, err
 	}
-	r := &run{catalog: catalog, shards: shards, trees: trees.Uncached(), at: begun.Snapshot()}
+	r := &run{catalog: catalog, shards: shards, trees: trees, at: begun.Snapshot()}
 	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.at.Epoch, Objects: r.at.Epoch}); err != nil {
 		return nil, err
 	}
@@ -158,13 +158,18 @@ func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 }
 
 func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.Bitmap) ([]treeSum, error) {
+	var runs []*wire.Run
+	for _, repo := range repos {
+		runs = append(runs, repo.Indexed.GetTree()...)
+	}
+	trees := r.trees.ReadTogether(ctx, runs, treesAtOnce)
 	totals := make([]treeSum, len(repos))
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(treesAtOnce)
 	for i, repo := range repos {
 		scans.Go(func() (err error) {
 			for giveUp := time.Now().Add(longestOutage); ; {
-				totals[i], err = r.sumTree(ctx, repo, silent)
+				totals[i], err = r.sumTree(ctx, trees, repo, silent)
 				if err == nil || time.Now().After(giveUp) || !wait.Sleep(ctx, retryPause) {
 					return err
 				}
@@ -174,8 +179,8 @@ func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.
 	return totals, scans.Wait()
 }
 
-func (r *run) sumTree(ctx context.Context, repo *wire.Repo, silent *roaring.Bitmap) (sum treeSum, _ error) {
-	for file, err := range r.trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
+func (r *run) sumTree(ctx context.Context, trees *tree.Store, repo *wire.Repo, silent *roaring.Bitmap) (sum treeSum, _ error) {
+	for file, err := range trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
 		if objstore.IsDamage(err) {
 			return treeSum{bad: true}, nil
 		}

@@ -55,9 +55,6 @@ func NewStore(objects objstore.Store, cacheBytes int) *Store {
 	return &Store{objects: objects, cache: lru.New[place, *piece](cacheBytes)}
 }
 
-// Uncached returns a Store of the same objects that knows nothing yet, and asks no holder. It shows what is really stored.
-func (s *Store) Uncached() *Store { return NewStore(s.objects, wholeRead) }
-
 // Write stores runs, of one tree or of many, as one object, and returns their references. It is Put, and then Keep for each.
 func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []*Encoded) ([]*wire.Run, error) {
 	data := make([][]byte, len(runs))
