@@ -84,7 +84,11 @@ func (s *survey) progress(push *state.Pending) staging {
 			if len(replicas) == 0 {
 				replicas = s.catchingUp(shard)
 			}
-			least = min(least, progressOn(replicas, push))
+			progress := progressOn(replicas, push)
+			if progress == twinUnderWay && s.awaitsOnlyReturns(shard, push) {
+				progress = twinHindered
+			}
+			least = min(least, progress)
 			if least == unstaged {
 				return unstaged
 			}

@@ -43,6 +43,7 @@ type node struct {
 	troubled []uint32
 	// standing is as of the last decision.
 	standing standing
+	homecoming
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
 	// chargedUs and busyUs are as in its report.
@@ -162,12 +163,13 @@ func (s *survey) findInSync() {
 		s.synced = sharding.NewTable[inSync](s.roster.placed.Span())
 	}
 	for _, n := range s.roster.nodes {
-		n.standing = s.nodeStanding(n)
+		n.standing, n.isReturning = s.nodeStanding(n), false
 	}
 	for shard, nodes := range s.roster.placed.All() {
 		best := inSync{reports: s.synced.At(shard).reports[:0]}
 		for _, n := range nodes {
 			standing := s.replicaStanding(n.standing, n.replicas[shard])
+			n.followReturn(shard, standing)
 			if standing > best.standing {
 				best = inSync{best.reports[:0], standing}
 			}

@@ -128,6 +128,27 @@ func TestAPushWaitsForATwinAtWorkSoThatEitherMayBeLost(t *testing.T) {
 	require.Equal(t, large, w.indexed("o/mono"))
 }
 
+func TestAReturningTwinHoldsNoPushBackUntilItHasCaughtUp(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	back, other := w.nodes[0], w.nodes[1]
+	back.paused = true
+	w.settle(8)
+	first := w.push("o/a", files{"x": 0, "y": 1, "z": 2, "w": 3})
+	back.paused, back.stuck, back.onlySlow = false, func(*wire.Push) bool { return true }, true
+	other.stuck, other.onlySlow = back.stuck, true
+	w.settle(3) // It is in sync again, with that push as its backlog.
+	other.stuck = nil
+	w.settle(8)
+	require.Equal(t, first, w.indexed("o/a"))
+
+	back.stuck = nil
+	w.settle(6)
+	back.stuck = func(*wire.Push) bool { return true }
+	w.push("o/a", files{"x": 1})
+	w.settle(40)
+	require.Equal(t, first, w.indexed("o/a"), "it is waited for like any twin again")
+}
+
 func TestAPushWaitsForTheOnlyTwinThatCanBorrowItsContent(t *testing.T) {
 	w := newWorld(t, 2, 2)
 	borrower, other := w.nodes[0], w.nodes[1]
