@@ -11,8 +11,10 @@ import (
 const (
 	// Pushes give way from pushDelay on, which leaves a margin before searches are held back.
 	pushDelay = toleratedDelay / 2
+	// It must have lasted for lastingSteps. A garbage collection takes a lone core for up to two, and no ceiling would shorten that.
+	lastingSteps = 3
 	// Their ceiling falls in proportion to the delay, within these bounds. It takes six steps from all that a core can do to the least.
-	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.1
+	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.2
 	// leastPushesPerCore a second take under a tenth of it. If searches wait even then, as when other processes
 	// have the machine's cores, holding more pushes back wouldn't help them.
 	leastPushesPerCore = 25
@@ -33,6 +35,8 @@ type pushCeiling struct {
 	// begun counts the pushes since the last step, which ended at lastStep.
 	begun    int
 	lastStep time.Time
+	// longSteps counts the last steps that all had a long delay.
+	longSteps int
 	// lastMany is when a step last had pushes that could still give way.
 	lastMany time.Time
 }
@@ -70,10 +74,15 @@ func (p *pushCeiling) endStep(delay, lasted time.Duration, now time.Time) (givin
 	if min(used, ceiling) > least {
 		p.lastMany = now
 	}
+	p.longSteps++
+	if delay <= pushDelay {
+		p.longSteps = 0
+	}
 	switch {
-	case delay > pushDelay:
+	case p.longSteps >= lastingSteps:
 		fall := max(pushesSteepestFall, min(pushesGentlestFall, float64(pushDelay)/float64(delay)))
 		p.set(max(least, fall*ceiling), now)
+	case p.longSteps > 0:
 	case ceiling > unusedBy*max(used, least):
 		p.turns = nil
 	case p.turns != nil:

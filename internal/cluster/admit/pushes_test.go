@@ -62,12 +62,12 @@ func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
 	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
 	require.InDelta(t, leastPushesPerCore, perSecond, 1)
 	require.Greater(t, heldBack, pushesEnd)
-	require.Less(t, heldBack, 1200*time.Millisecond)
+	require.Less(t, heldBack, 1500*time.Millisecond)
 }
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
 	perSecond, _ := playPushes(func(at time.Duration, _ int) time.Duration {
-		if at%time.Second < intakeStep/3 {
+		if at%time.Second < 3*intakeStep/2 {
 			return time.Second
 		}
 		return pushDelay
@@ -78,7 +78,9 @@ func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
 func TestPushesHaveNoCeilingOnceSearchesHaveGone(t *testing.T) {
 	var pushes pushCeiling
 	now := time.Now()
-	pushes.endStep(time.Second, intakeStep, now)
+	for range lastingSteps {
+		pushes.endStep(time.Second, intakeStep, now)
+	}
 	require.NotNil(t, pushes.begin(now.Add(searchesGone)))
 	require.Nil(t, pushes.begin(now.Add(2*searchesGone)))
 }
