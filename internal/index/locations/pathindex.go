@@ -20,9 +20,9 @@ func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) seg
 		return r.Seen(v)
 	}
 	if v == nil {
-		return r.inLines(nil, r.pathIndex.Using(scratch).Candidates(q))
+		return r.inLines(nil, r.pathIndex.Using(scratch).SharedCandidates(q))
 	}
-	public := r.inLines(v, r.pathIndex.Seeing(scratch, &v.lines).Candidates(q))
+	public := r.inLines(v, r.pathIndex.Seeing(scratch, &v.lines).SharedCandidates(q))
 	switch own := v.own.withPath(q, scratch); {
 	case own.Estimate() == 0:
 		return public

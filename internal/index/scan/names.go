@@ -14,12 +14,15 @@ import (
 type namePlans struct {
 	// content has, by term and class, a plan for definitions, words or the phrase, or nil.
 	content [][rank.Other]*segment.Query
+	// matching has those of content that are a term's, narrowed to the blocks where the term may match.
+	matching [][rank.Other]*segment.Query
 	// files are by class, for the index of paths.
 	files [rank.Other]*segment.Query
 }
 
 func planNames(c *compiled) *namePlans {
 	plans := &namePlans{content: make([][rank.Other]*segment.Query, c.wholePassage()+1)}
+	plans.matching = make([][rank.Other]*segment.Query, c.wholePassage())
 	for class := range rank.Other {
 		var stems []string
 		for _, term := range c.termsOf[class] {
@@ -35,6 +38,9 @@ func planNames(c *compiled) *namePlans {
 				for _, name := range names.Files {
 					stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
 				}
+			}
+			if named := plans.content[term][class]; named != nil && term != c.wholePassage() {
+				plans.matching[term][class] = c.patterns[term].inContent.Narrowed(named)
 			}
 		}
 		if len(stems) > 0 {

@@ -102,7 +102,12 @@ func (s *scan) cut(src source, class rank.Class, private bool) []stream {
 
 // partitionsOf returns a source's, which last until the next call.
 func (s *scan) partitionsOf(src source, private bool) []partition {
-	s.space.partitions = src.appendPartitions(s.space.partitions[:0], private)
+	s.space.partitions = s.space.partitions[:0]
+	if content, ok := src.(*contentSource); ok && s.unranked {
+		s.space.partitions = content.appendSeenPartitions(s.space.partitions)
+	} else {
+		s.space.partitions = src.appendPartitions(s.space.partitions, private)
+	}
 	return s.space.partitions
 }
 

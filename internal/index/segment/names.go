@@ -51,6 +51,11 @@ func Either(queries ...*Query) *Query { return combine(planner.Or, queries) }
 // Both finds the blocks that two queries do. Neither may be multiline.
 func Both(a, b *Query) *Query { return combine(planner.And, []*Query{a, b}) }
 
+// Narrowed returns a query for those of its blocks that another finds too. Neither may be multiline, and the other has no refinement.
+func (q *Query) Narrowed(other *Query) *Query {
+	return &Query{root: &clause{op: planner.And, kids: []*clause{other.root, q.root}}, refinement: q.refinement}
+}
+
 func combine(op planner.Op, queries []*Query) *Query {
 	if len(queries) == 1 {
 		return queries[0]
