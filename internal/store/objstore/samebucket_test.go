@@ -96,26 +96,10 @@ func TestAWrongEndpointTakesNoWriteWhileTheRightOneIsSlowOrHasGoneDown(t *testin
 	require.Error(t, err)
 }
 
-func TestAWriteAsksFewOfManyEndpointsThatHaveAgreed(t *testing.T) {
-	t.Parallel()
-	const hosts, writes = 14, 50
-	s := newFakeS3(t, hosts)
-	for range writes {
-		put(t, s.store, "c", []byte("content"))
-	}
-	var requests int64
-	for _, host := range s.hosts {
-		requests += host.requests.Load()
-	}
-	require.Less(t, requests, int64(writes*hosts*2/3), "three each, and more on a busy machine")
-
-	misdirect(t, s.hosts[:2]...)
-	s.requireNoWriteGoesAstray(t, 20)
-}
-
-func TestHalfOfManyEndpointsOnAnotherBucketTakeNoWrite(t *testing.T) {
+func TestHalfOfManyEndpointsThatTurnToAnotherBucketTakeNoWrite(t *testing.T) {
 	t.Parallel()
 	s := newFakeS3(t, 8)
+	put(t, s.store, "c", []byte("content"))
 	misdirect(t, s.hosts[:4]...)
 	s.requireNoWriteGoesAstray(t, 10)
 }

@@ -71,8 +71,6 @@ type hosts struct {
 	list   []*host
 	budget hedge.Budget
 	free   *rate.Limiter
-	// agreed is when a write last began to be looked for at every endpoint, and none denied it.
-	agreed atomic.Pointer[time.Time]
 	// role is nil if the keys are fixed.
 	role *role
 }
