@@ -21,7 +21,7 @@ func looksUpLiteral(q *query.Query) bool { return requiresFew(q, isLiteral) }
 // always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
 func looksSelective(q *query.Query) bool {
 	return requiresFew(q, func(p *query.Pattern) bool {
-		return isLiteral(p) || len(p.Regexp.String()) <= shortQuery && longestRequired(planner.For(p)) >= longLiteral
+		return isLiteral(p) || len(p.String()) <= shortQuery && longestRequired(planner.For(p)) >= longLiteral
 	})
 }
 
