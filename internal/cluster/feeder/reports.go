@@ -132,17 +132,17 @@ func (f *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Bri
 	var told *wire.Briefing
 	var spoke time.Time
 	began := time.Now()
+	changed := f.briefingChanged.Next()
+	news := f.briefing(first.Node.GetName()) // It is nil once it has been dealt with.
 	for f.reports.forwarded.within(outOfTouch) || time.Since(began) < Silence {
 		// The link may be cut in one direction only, which the process can't tell.
 		if !heard.within(reportSilence) {
 			return rpc.Unavailable("this gateway no longer hears the process")
 		}
-		changed := f.briefingChanged.Next()
-		briefing := f.briefing(first.Node.GetName())
 		switch {
-		case briefing != nil && !proto.Equal(briefing, told):
-			told, spoke = briefing, time.Now()
-			err = stream.Send(briefing)
+		case news != nil && !proto.Equal(news, told):
+			told, spoke = news, time.Now()
+			err = stream.Send(news)
 		case time.Since(spoke) >= briefingLife:
 			spoke = time.Now()
 			err = stream.Send(&wire.Briefing{})
@@ -152,7 +152,10 @@ func (f *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Bri
 		}
 		select {
 		case <-changed:
+			changed = f.briefingChanged.Next()
+			news = f.briefing(first.Node.GetName())
 		case <-time.After(signOfLife):
+			news = nil
 		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
