@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,6 +123,7 @@ func TestOwnersOfRangesChangeNoAnswer(t *testing.T) {
 	for name, inject := range map[string]func(){
 		"deaf to the searcher": func() { tr.Cut(searcher.Name, owner.Name) },
 		"mute to the searcher": func() { tr.Cut(owner.Name, searcher.Name) },
+		"slow":                 func() { tr.Delay(owner.Name, 60*time.Millisecond) },
 		"cut off from the shards": func() {
 			for _, m := range nodes {
 				tr.BlockCalls(owner.Name, m.Name)
