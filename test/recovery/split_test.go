@@ -4,6 +4,7 @@ package recovery_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -41,6 +42,11 @@ func requireGrows(t *testing.T, c *harness.Cluster) {
 	require.NotNil(t, status.Shards.Split)
 	harness.AwaitGrown(t, c.Admin)
 	verify(t, c.Admin)
+	for _, path := range glob(t, c.Dir, "logs", "shard-*.log") {
+		log, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "found damage", "the store lacks a checkpoint of a parent or a half")
+	}
 }
 
 func TestABackupInMidSplitRestoresAClusterThatFinishesIt(t *testing.T) {

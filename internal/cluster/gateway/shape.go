@@ -55,7 +55,8 @@ func shardsOf(status *wire.ClusterStatus, now time.Time) api.ShardStatus {
 		return shards
 	}
 	shards.Split = &api.Split{Shards: int(cluster.OpenSplits()), Done: toThousandths(splitsDone(cluster)), WaitsFor: splitObstacles[status.SplitObstacle]}
-	if done := shards.Split.Done; done > 0 {
+	// Splits that are open together get on together, so their pace shows only once one has ended.
+	if done := shards.Split.Done; done > 0 && cluster.Splits.GetRetired() > cluster.Growth.GetFrom() {
 		taken := max(0, now.Sub(time.UnixMilli(cluster.Growth.GetAskedMs())))
 		shards.Split.SecondsLeft = int64(taken.Seconds()*(1-done)/done) + 1
 	}

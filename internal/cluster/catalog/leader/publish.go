@@ -78,7 +78,7 @@ func (s *survey) progress(push *state.Pending) staging {
 		for shard := range live.Relatives(sliced) {
 			replicas := s.synced.At(shard).reports
 			if !serving.Has(shard) {
-				least = min(least, progressAsTwin(replicas, push))
+				least = min(least, progressAside(replicas, push))
 				continue
 			}
 			if len(replicas) == 0 {
@@ -97,19 +97,15 @@ func (s *survey) progress(push *state.Pending) staging {
 	return least
 }
 
-// progressAsTwin is progressOn for a shard in a split that searches don't ask. It is waited for
-// as a twin is, so that it keeps up, but never without end.
-func progressAsTwin(replicas []*wire.ReplicaReport, push *state.Pending) staging {
-	least := staged
+// progressAside is progressOn for a shard in a split that searches don't ask. It gets the short grace of a twin that is
+// hindered, which usually lets it keep up. If it can't, as on cores that are full, it is the split that waits.
+func progressAside(replicas []*wire.ReplicaReport, push *state.Pending) staging {
 	for _, replica := range replicas {
-		switch stateOf(replica, push) {
-		case wire.PushState_UNDER_WAY:
-			return twinUnderWay
-		case wire.PushState_FAILING:
-			least = twinHindered
+		if reached := stateOf(replica, push); reached == wire.PushState_UNDER_WAY || reached == wire.PushState_FAILING {
+			return twinHindered
 		}
 	}
-	return least
+	return staged
 }
 
 // progressOn returns the progress that some replicas of one shard have made with a push.

@@ -356,12 +356,13 @@ func TestALostHalfTakesTheRepositoriesOfItsAncestors(t *testing.T) {
 	require.Equal(t, "o/a", strings.Join(w.status().Damaged, " "))
 }
 
-func TestHalvesThatAreStuckHoldNoPushBack(t *testing.T) {
+func TestHalvesThatAreSlowOrStuckHoldNoPushBack(t *testing.T) {
 	w := newWorld(t, 2, 2)
 	require.Empty(t, w.run(resize(shards+1)))
 	w.force(&wire.Splits{Begun: 1})
 	for _, n := range w.nodes {
 		n.stuck, n.stuckShards = func(*wire.Push) bool { return true }, []uint32{firstHalf, secondHalf}
+		n.onlySlow = n == w.nodes[0]
 	}
 	commit := w.push("o/a", files{"x": 0})
 	w.settle(6)
