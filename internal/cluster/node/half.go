@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
@@ -77,6 +78,9 @@ func (r *restorer) restoreFrom(own, seeds []*wire.Checkpoint, rescue func(replac
 	needsSeed := len(own) == 0 || errors.Is(err, checkpoint.ErrDamaged)
 	if !needsSeed || len(seeds) == 0 {
 		return err
+	}
+	if !r.feed.uploads(r.number) {
+		wait.Sleep(r.ctx, retryPause) // The other half is cut first, so that its upload, which takes longest, goes on during this cut.
 	}
 	return r.download(seeds, r.feed.cuts, func(seed string) error {
 		if err := r.cut(seed); err != nil {
