@@ -218,7 +218,7 @@ func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []str
 	groups := append([]string{siteAdmins}, teams...)
 	switch {
 	case repo.Private:
-	case repo.Owner.Visibility == "public":
+	case repo.Owner.Visibility == "public" && len(found.Groups[unrestricted]) < len(found.Accounts):
 		// Restricted accounts read what strangers can, and a Gitea may keep everything from strangers.
 		access, err := TryAccess(ctx, g.PageURL(repo.Path)+".git")
 		if err != nil {
@@ -228,7 +228,7 @@ func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []str
 		if access == Anyone {
 			groups = append(groups, Everyone)
 		}
-	case repo.Owner.Visibility == "limited":
+	case repo.Owner.Visibility == "public", repo.Owner.Visibility == "limited":
 		groups = append(groups, unrestricted)
 	default:
 		if _, isOrg := found.Groups[partName("org", repo.Owner.ID)]; isOrg {
