@@ -165,6 +165,7 @@ declare namespace API {
     pending_pushes: number;
     last_backup?: string;
     backup_stale: boolean;
+    lease?: { host: string; copied_at: string; ttl_seconds: number; seconds_left: number };
     damaged_repos: number;
     damaged?: string[];
     lag: Lag;

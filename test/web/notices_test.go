@@ -124,6 +124,10 @@ func newReasons(b *tab, c *harness.Cluster) {
 	b.open("/status#token=" + c.AdminToken)
 	b.expectSays(".notice.warning", "corp/bank/web, and 2 others")
 	b.expectSays(".status", "acme/old: <b>401</b>")
+
+	additions.Store(&map[string]any{"lease": api.Lease{Host: "https://git.example", TTLSeconds: 3600}})
+	b.open("/status")
+	b.expectSays(".notice.warning", "The lease on permissions has ended")
 }
 
 func realSuggestion(b *tab, _ *harness.Cluster) {

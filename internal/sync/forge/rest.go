@@ -118,8 +118,11 @@ func listOnce[T any](ctx context.Context, r rest, first string) (items []T, _ er
 		for _, text := range page.items {
 			var key identified
 			var item T
-			if err := cmp.Or(decodeWhole(text, &key), decodeWhole(text, &item)); err != nil {
+			if err := cmp.Or(json.Unmarshal(text, &key), decodeWhole(text, &item)); err != nil {
 				return nil, err
+			}
+			if key.ID == 0 {
+				return nil, fmt.Errorf("it lists something with no id; is it a %s host?", r.kind)
 			}
 			if !seen[key.ID] {
 				seen[key.ID], items = true, append(items, item)
@@ -180,35 +183,34 @@ func decodeWhole(text []byte, into any) error {
 	if err := json.Unmarshal(text, into); err != nil {
 		return err
 	}
-	var loose any
-	if err := json.Unmarshal(text, &loose); err != nil {
-		return err
-	}
-	return checkNeeded(loose, reflect.TypeOf(into).Elem())
+	return checkNeeded(text, reflect.TypeOf(into).Elem())
 }
 
-func checkNeeded(value any, shape reflect.Type) error {
-	if elements, isList := value.([]any); isList && shape.Kind() == reflect.Slice {
+// checkNeeded takes JSON that has been decoded into a value of this shape.
+func checkNeeded(text []byte, shape reflect.Type) error {
+	switch shape.Kind() {
+	case reflect.Slice:
+		var elements []json.RawMessage
+		_ = json.Unmarshal(text, &elements) // What is no list has no elements.
 		for _, element := range elements {
 			if err := checkNeeded(element, shape.Elem()); err != nil {
 				return err
 			}
 		}
-	}
-	if shape.Kind() != reflect.Struct {
-		return nil
-	}
-	object, _ := value.(map[string]any)
-	for field := range shape.Fields() {
-		if _, isNeeded := field.Tag.Lookup("need"); !isNeeded {
-			continue
-		}
-		name := field.Tag.Get("json")
-		if object[name] == nil {
-			return fmt.Errorf("the answer has no field %q; the token may lack the right to see it, or the host may be too old", name)
-		}
-		if err := checkNeeded(object[name], field.Type); err != nil {
-			return err
+	case reflect.Struct:
+		var object map[string]json.RawMessage
+		_ = json.Unmarshal(text, &object) // What is no object, such as a time, has no fields.
+		for field := range shape.Fields() {
+			if _, isNeeded := field.Tag.Lookup("need"); !isNeeded {
+				continue
+			}
+			name := field.Tag.Get("json")
+			if value := object[name]; value == nil || string(value) == "null" {
+				return fmt.Errorf("the answer has no field %q; the token may lack the right to see it, or the host may be too old", name)
+			}
+			if err := checkNeeded(object[name], field.Type); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
