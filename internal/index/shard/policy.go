@@ -32,8 +32,13 @@ const (
 	smallPart  = 256 << 10
 	// Those rules rewrite each byte about ten times. That is cheap only for parts that are replaced
 	// before most checkpoints see them. So a segment over largePart waits until the smaller ones
-	// together far outweigh it, or until half of it is dead.
-	largePart = 32 << 20
+	// together far outweigh it, or until largeWaste of it is dead.
+	largePart  = 32 << 20
+	largeWaste = 0.45
+	// The more large segments a merge would end, the less they need outweigh the first: their number times their bytes must be
+	// lastingGain times its size. That leaves a full shard 7 segments where fanIn alone leaves 11, for a sixth more uploads.
+	// It is only for a segment that has lasted loadPause, since a load would soon rewrite it again.
+	lastingGain = 12
 	// largeSpread is the fraction by which those thresholds vary from one large part to another: see
 	// phase.
 	largeSpread = 0.4
@@ -104,6 +109,7 @@ func waitFor(size, rate int64) time.Duration {
 // chooseSuffix returns the index from which parts should be merged now, or their count.
 func chooseSuffix(parts []weight, quiet time.Duration) int {
 	var total, rest, fresh int64
+	large := 0
 	for _, p := range parts {
 		total += p.size
 	}
@@ -113,10 +119,13 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 		if p.onDisk { // Another push would soon take the place of what is fresh, so that is no reason to rewrite a file.
 			counted -= fresh
 		}
-		if p.worthMerging(counted, quiet) || p.dueForSweep(total, quiet) {
+		if p.worthMerging(counted, large, quiet) || p.dueForSweep(total, quiet) {
 			from = i
 		}
 		rest += p.size
+		if p.size > largePart {
+			large++
+		}
 		if p.isFresh(quiet) {
 			fresh += p.size
 		}
@@ -124,8 +133,8 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 	return from
 }
 
-// worthMerging reports whether to merge a part with the later ones, which have rest bytes.
-func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
+// worthMerging reports whether to merge a part with the later ones, which have rest bytes, and of which so many are large.
+func (p weight) worthMerging(rest int64, large int, quiet time.Duration) bool {
 	waste := rest + p.dead + p.misplaced
 	if p.isRun {
 		waste += (runGain - 1) * rest
@@ -143,8 +152,12 @@ func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
 		return !p.isFresh(quiet)
 	case waste == 0:
 		return false
-	case p.size > largePart && !p.isRun:
-		return isQuiet && p.madeWhileBusy || rested && p.dead+p.misplaced >= size/busyShare
+	case p.size > largePart && isQuiet && p.madeWhileBusy:
+		return true
+	case p.size > largePart && p.isRun:
+		return isQuiet && p.dead >= size/quietShare || rested && waste >= size/busyShare
+	case p.size > largePart:
+		return p.age >= loadPause && int64(large)*rest >= lastingGain*size || rested && float64(p.dead+p.misplaced) >= largeWaste*float64(size)
 	}
 	return isQuiet && (waste >= size/quietShare || size <= smallPart || p.madeWhileBusy) || rested && waste >= size/busyShare
 }

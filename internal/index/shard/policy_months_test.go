@@ -199,7 +199,7 @@ func TestUploadsFollowPushesAtFullSize(t *testing.T) {
 	require.LessOrEqual(t, f.uploads, 5.0)
 	require.Less(t, f.store, 1.4, "bundles, trees and young objects take up to 0.1 more")
 	require.Less(t, f.busiest, 4.0)
-	require.Less(t, f.segments, 12.0)
+	require.Less(t, f.segments, 8.0)
 	t.Logf("at a fifth of the peak: %+.2f", simulate(10, 60*day, 0.2, 1))
 	t.Logf("growing by half of what is pushed: %+.2f", simulate(10, 14*day, 1, 0.5))
 }

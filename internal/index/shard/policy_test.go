@@ -32,6 +32,8 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
 		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 20*mb, 10*mb), 0, 1},
 		"but not a large part":                 {files(time.Hour, 10*gb, 400*mb, 200*mb), time.Hour, 3},
+		"until several have lasted":            {files(time.Hour, 10*gb, 100*mb, 90*mb, 90*mb, 90*mb, 90*mb), 0, 1},
+		"which a load doesn't wait for":        {files(time.Minute, 10*gb, 100*mb, 90*mb, 90*mb, 90*mb, 90*mb), 0, 6},
 		"an idle shard empties its memory":     {[]weight{{size: kb}}, idleAfter, 0},
 		"so does a busy one, in time":          {[]weight{{size: kb, age: maxInMemory}}, 0, 0},
 		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: 99 * day, deadFor: 9 * day, onDisk: true}}, 9 * day, 1},
