@@ -5119,7 +5119,7 @@ type Meta struct {
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
 	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
-	// The first epoch of that format, from format 5 on. No earlier snapshot can be read.
+	// From format 5 on: no earlier snapshot can be read, since an older format kept its history otherwise.
 	FormatStart uint64 `protobuf:"varint,19,opt,name=format_start,json=formatStart,proto3" json:"format_start,omitempty"`
 	// Before format 5: the epoch from which all repositories are listed by audience. Until then
 	// it is zero, and those up to audiences_through are.

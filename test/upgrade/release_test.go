@@ -204,3 +204,46 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 		awaitRefusal(t, c, join(t, c))
 	})
 }
+
+func TestACursorOfTheEarlierReleaseGoesOn(t *testing.T) {
+	const files = 60
+	search := contract.Search{Query: "Needle", Limit: 7, TimeoutMS: 10_000}
+	var c *harness.Cluster
+	var token string
+	var want, found []string
+	turnPages := func(pages int) (blobs []string) {
+		for range pages {
+			page, err := c.Admin.As(token).Search(t.Context(), search)
+			require.NoError(t, err)
+			for _, result := range page.Results {
+				blobs = append(blobs, result.Blob)
+			}
+			if search.Cursor = page.Cursor; page.Cursor == "" {
+				break
+			}
+		}
+		return blobs
+	}
+	earlier(t, func() {
+		c = harness.Up(t, "--shards", "2", "--nodes", "1")
+		require.NoError(t, c.Admin.PutTeam(t.Context(), "red", "ann"))
+		require.NoError(t, c.Admin.PutRepo(t.Context(), "o/a", contract.Settings{Readers: []string{"team:red"}}))
+		commit := contract.Push{Repo: "o/a", Commit: "c1", Full: true}
+		for i := range files {
+			path := fmt.Sprintf([]string{"f%d.go", "f%d_test.go", "vendor/f%d.go", "f%d.md"}[i%4], i)
+			text := []string{"func Needle() {}", "var _ = Needle", "// needles"}[i%3]
+			commit.Files = append(commit.Files, contract.File{Path: path, Content: fmt.Sprintf("package p%d\n%s\n", i, text)})
+		}
+		harness.PushSearchable(t, c.Admin, commit)
+		var err error
+		token, err = c.Admin.NewToken(t.Context(), "ann", 3600)
+		require.NoError(t, err)
+		want = turnPages(files)
+		found = turnPages(1)
+		harness.PushSearchable(t, c.Admin, contract.Push{Repo: "o/a", Commit: "c2", Full: true})
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+	})
+	c.Start()
+	require.Len(t, want, files)
+	require.Equal(t, want, append(found, turnPages(files)...))
+}

@@ -85,8 +85,13 @@ func (t *txn) fold(stored pebble.Reader) map[string]*wire.Result {
 	return t.run()
 }
 
-// convert gives the rows today's form. It converts no history, so earlier snapshots end.
+// convert gives the rows today's form. It converts no history, so snapshots go on only from the epoch at which that had today's form and order.
 func (t *txn) convert() {
+	if t.before.Format == 4 && t.meta.KindsFrom != 0 && t.meta.AudiencesFrom != 0 && t.isEmpty(tableUserTeams) {
+		t.meta.FormatStart = max(t.meta.KindsFrom, t.meta.AudiencesFrom)
+		t.meta.Visible = max(t.meta.Visible, t.meta.FormatStart)
+		return
+	}
 	t.meta.FormatStart, t.meta.Visible = t.meta.Epoch, t.meta.Epoch
 	if t.meta.AudiencesFrom == 0 {
 		t.convertAudiences()

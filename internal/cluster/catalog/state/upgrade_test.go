@@ -70,6 +70,8 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 				want[user] = o.readableByRows(user)
 			}
 			before := o.Meta()
+			var hadOldLists bool
+			o.view(func(v *View) { hadOldLists = !v.isEmpty(tableUserTeams) })
 			require.False(t, IsCurrent(before))
 			require.True(t, IsCurrent(o.upgraded().Meta()))
 			for user, names := range want {
@@ -78,7 +80,8 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 			o.view(func(v *View) {
 				require.True(t, v.isEmpty(tableUserTeams))
 				_, err := v.snapshot(before.Visible)
-				require.True(t, api.HasCode(err, api.CodeSnapshotExpired))
+				ranked := before.KindsFrom != 0 && before.KindsFrom <= before.Visible
+				require.Equal(t, hadOldLists || !ranked, api.HasCode(err, api.CodeSnapshotExpired))
 			})
 		})
 	}
@@ -143,4 +146,24 @@ func TestAnEntryOfALaterFormatIsNeitherAppliedNorDamage(t *testing.T) {
 	require.ErrorIs(t, err, release.ErrTooNew)
 	require.NotErrorIs(t, err, ErrDamaged)
 	require.Equal(t, before, h.dump())
+}
+
+func TestASnapshotOfFormat4OutlastsTheConversion(t *testing.T) {
+	h := openAt(t, t.TempDir())
+	write := func(batch *wire.Batch) {
+		batch.Format, batch.Visible = 4, h.Meta().Epoch+1
+		h.apply(h.Position().Next(encoded(batch)))
+	}
+	setTeam := func(members ...string) *wire.Command {
+		return &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: "red", Members: members}}}
+	}
+	write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}, HasKinds: true})
+	create := &wire.SetRepo{Name: "o/a", Create: true, Readers: &wire.Readers{Principals: []string{"team:red"}}}
+	write(&wire.Batch{Commands: []*wire.Command{setTeam("ann"), {Id: wire.NewCommandID(), Kind: &wire.Command_SetRepo{SetRepo: create}}}})
+	snapshot := h.Meta().Visible
+	write(&wire.Batch{Commands: []*wire.Command{setTeam("ann", "bob")}})
+	h.upgraded()
+	require.Len(t, h.begin("ann", "repo:o/a", snapshot).Named, 1)
+	require.Empty(t, h.begin("bob", "repo:o/a", snapshot).Named, "he joined later")
+	require.True(t, h.canRead("bob", "o/a"))
 }
