@@ -109,13 +109,15 @@ func (r *replica) beginRebuild(repo uint32) (*rebuild, error) {
 
 // run tries until the tree is good, or can't be made so, or this replica stops leading.
 func (j *rebuild) run() (*wire.Commit, error) {
-	for pause := tick; j.leads(); pause = min(2*pause, longestRebuildPause) {
+	pauses := wait.Doubling(tick, longestRebuildPause)
+	for j.leads() {
 		j.rebuilds.slots <- struct{}{}
 		commit, err := j.attempt()
 		<-j.rebuilds.slots
 		if rpc.IsFinal(err) {
 			return commit, err
 		}
+		pause := pauses.NextBackOff()
 		if pause > time.Second {
 			janitor.NoteFailure(j.ctx, "rebuild", fmt.Errorf("the tree of repository %d: %w", j.repo, err))
 		}

@@ -61,7 +61,8 @@ func (f *feeders) settle(order []string) {
 // Until the leader has answered once, the question carries started, which voids the reports of this process's last life.
 func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask func(context.Context, *wire.Reports) (*wire.Feeders, error)) {
 	question := &wire.Reports{List: []*wire.NodeReport{started}}
-	for pause := changePause; ctx.Err() == nil; pause = min(2*pause, discoverEvery) {
+	pauses := wait.Doubling(changePause, discoverEvery)
+	for ctx.Err() == nil {
 		if f.changed.Until(ctx, f.noneWorks) != nil {
 			return
 		}
@@ -75,7 +76,7 @@ func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask fu
 			rand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
 			f.settle(append(unknown, known...))
 		}
-		wait.Sleep(ctx, pause)
+		wait.Sleep(ctx, pauses.NextBackOff())
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
@@ -54,15 +53,15 @@ func (f *feed) keepOffering(ctx context.Context) {
 		return
 	}
 	due := offerSchedule{shards: roaring.New()}
-	for failures := 0; ctx.Err() == nil; {
+	retries := wait.Doubling(2*retryPause, healEvery)
+	for ctx.Err() == nil {
 		pause := healEvery
 		if err := f.offerIfDue(ctx, &due); err == nil {
-			failures = 0
+			retries.Reset()
 		} else if ctx.Err() == nil {
 			upkeepFailures.WithLabelValues("repair").Inc()
 			slog.Warn("can't offer all that was set aside to the replicas of its shards", "error", err)
-			failures++
-			pause = min(time.Duration(failures)*2*retryPause, healEvery) // Just after a loss, a replica may be about to open.
+			pause = retries.NextBackOff() // Just after a loss, a replica may be about to open.
 		}
 		wait.Sleep(ctx, jitter(pause))
 	}

@@ -284,6 +284,7 @@ func (r *replica) skip(s *staging, epoch uint64) {
 // retry repeats work that fails, say for a full disk or an unreachable store. It
 // reports false if ctx ends first, or if the replica turns out to be damaged.
 func (r *replica) retry(ctx context.Context, what string, work func() error) bool {
+	pauses := wait.Doubling(changePause, 4*retryPause)
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		err := work()
 		if err == nil {
@@ -293,7 +294,7 @@ func (r *replica) retry(ctx context.Context, what string, work func() error) boo
 		if ctx.Err() == nil && attempt&(attempt-1) == 0 {
 			slog.Warn("a replica is waiting to retry", "shard", r.number, "work", what, "attempt", attempt+1, "error", err)
 		}
-		wait.Sleep(ctx, min(changePause<<min(attempt, 8), 4*retryPause))
+		wait.Sleep(ctx, pauses.NextBackOff())
 	}
 	return false
 }

@@ -57,9 +57,10 @@ func (f *feed) startDroppingStrays(ctx context.Context, cluster string, hosted m
 	ctx, cancel := context.WithCancel(ctx)
 	var task sync.WaitGroup
 	task.Go(func() {
-		for pause := retryPause; ; pause = min(2*pause, longestDropPause) {
+		pauses := wait.Doubling(retryPause, longestDropPause)
+		for {
 			err := f.dropStrays(ctx, cluster, hosted)
-			if err == nil || !wait.Sleep(ctx, pause) {
+			if err == nil || !wait.Sleep(ctx, pauses.NextBackOff()) {
 				return
 			}
 			slog.Warn("can't yet remove replicas that have moved", "error", err)

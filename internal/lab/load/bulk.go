@@ -165,12 +165,13 @@ func (f *family) awaitOrigin(ctx context.Context, h *Host) error {
 		return ctx.Err()
 	}
 	name, giveUp := h.Corpus.Repo(f.origin).Name, time.Now().Add(originPatience)
-	for pause := firstOriginPause; ; pause = min(2*pause, longestOriginPause) {
+	pauses := wait.Doubling(firstOriginPause, longestOriginPause)
+	for {
 		origin, err := h.Repo(ctx, name)
 		if err != nil || origin.IndexedCommit != "" || time.Now().After(giveUp) {
 			return err
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !wait.Sleep(ctx, pauses.NextBackOff()) {
 			return ctx.Err()
 		}
 	}

@@ -193,12 +193,13 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	// A push becomes visible without a shard that is down. Only the leader knows, and it usually says yes at once.
 	const longestPause = time.Second
 	shardsHave := orRelayed(c, wire.CatalogClient.ShardsHave, wire.CatalogClient.RelayShardsHave)
-	for pause := retryPause; ; pause = min(2*pause, longestPause) {
+	pauses := wait.Doubling(retryPause, longestPause)
+	for {
 		resp, err := askLeaderWithin(ctx, c, time.Hour, shardsHave, req)
 		if err != nil || resp.Have {
 			return visible, err
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !wait.Sleep(ctx, pauses.NextBackOff()) {
 			return nil, rpc.Unavailable("the push has yet to reach all of its shards: %v", ctx.Err())
 		}
 		req = proto.CloneOf(req)
