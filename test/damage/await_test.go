@@ -13,13 +13,13 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// awaitAnswers waits until the load's pushes and searches go on, and the witnesses are found whole.
+// awaitAnswers waits until the load's pushes and searches go on, and the canaries are found whole.
 func (c *campaign) awaitAnswers() {
 	if c.load != nil {
 		c.awaitProgress()
 	}
 	c.Await("whole answers", func(ctx context.Context) error {
-		err := c.witnesses.audit(ctx)
+		err := c.canaries.audit(ctx)
 		require.NotErrorIs(c, err, errWrong)
 		return err
 	})

@@ -73,13 +73,13 @@ func TestRandomDamageWhileOneGoodCopyIsLeft(t *testing.T) {
 type campaign struct {
 	*testing.T
 	*harness.Fleet
-	random    oracle.Generator
-	admin     *contract.Client
-	store     string // its folder
-	witnesses witnesses
-	sleepers  []*sleeper
-	load      *checker.Load
-	record    string
+	random   oracle.Generator
+	admin    *contract.Client
+	store    string // its folder
+	canaries canaries
+	sleepers []*sleeper
+	load     *checker.Load
+	record   string
 	// earlier holds each cache, and the store, as it was when it was last damaged.
 	earlier map[string]folder
 	// flags are given to each role at its next start.
@@ -100,7 +100,7 @@ func begin(t *testing.T, seed uint64) *campaign {
 		Flags:      c.flags,
 	})
 	c.admin = c.Members(harness.Gateway)[0].Admin
-	c.witnesses = newWitnesses(t, c.admin)
+	c.canaries = newCanaries(t, c.admin)
 	c.record = filepath.Join(c.Dir(), "record.jsonl.zst")
 	var err error
 	c.load, err = checker.Start(t.Context(), checker.Config{
@@ -115,7 +115,7 @@ func begin(t *testing.T, seed uint64) *campaign {
 			t.Log("the campaign stopped early, so the closing pass can't succeed:\n", c.finishLoad(0))
 		}
 	})
-	t.Cleanup(c.witnesses.watch(t))
+	t.Cleanup(c.canaries.watch(t))
 	c.awaitCollection()
 	return c
 }

@@ -19,8 +19,8 @@ func TestRandomFaultsOfSeveralMembersTogether(t *testing.T) {
 	feeding := minimal(4, 2)
 	feeding.Shards = 100 // enough that a search probes a sample of them first
 	feeding.Members[harness.Catalog], feeding.Members[harness.Gateway] = 2, 3
-	witnessing := redundant()
-	witnessing.Members[harness.Catalog], witnessing.Members[harness.Gateway] = 3, 3
+	threeOfEach := redundant()
+	threeOfEach.Members[harness.Catalog], threeOfEach.Members[harness.Gateway] = 3, 3
 	paging := rebuilding(minimal(5, 2))
 	paging.Shards = 130
 	paging.Members[harness.Gateway] = 2
@@ -32,7 +32,7 @@ func TestRandomFaultsOfSeveralMembersTogether(t *testing.T) {
 			strike(3, harness.Gateway), strike(2, harness.Gateway), partition,
 			cutLinks(harness.Gateway, harness.Shard), cutLinks(harness.Gateway, harness.Catalog),
 		}},
-		"etcd and catalogs": {witnessing, []blow{
+		"etcd and catalogs": {threeOfEach, []blow{
 			strike(2, harness.Etcd), strike(2, harness.Catalog), strike(4, harness.Etcd, harness.Catalog), partition, partition,
 			cutLinks(harness.Catalog, harness.Etcd), cutLinks(harness.Etcd, harness.Etcd), loseDisksOfTheLog(),
 		}},

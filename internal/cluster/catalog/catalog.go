@@ -173,8 +173,8 @@ type replica struct {
 	storeKeepsTimes atomic.Pointer[bool]
 	// lastBackup is as in wire.ClusterStatus.
 	lastBackup atomic.Int64
-	// witnessed is set once the shard processes have had their chance to report a rollback.
-	witnessed atomic.Bool
+	// confirmed is set once the shard processes have had their chance to report a rollback.
+	confirmed atomic.Bool
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -218,7 +218,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.hearWitnesses, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

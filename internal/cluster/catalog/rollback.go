@@ -20,15 +20,15 @@ import (
 // revocation, so a catalog that has just started lets only the admin read until the shard processes have had their say.
 
 const (
-	// witnessGrace is how long the other shard processes have once the first has found the log whole. One that is dead must not stop the cluster.
-	witnessGrace = 3 * time.Second
-	// witnessPause spaces the calls to a process that has yet to answer.
-	witnessPause = 100 * time.Millisecond
-	// witnessComplaintEvery outlasts a usual start of all machines.
-	witnessComplaintEvery = 30 * time.Second
+	// objectionTime is how long the other shard processes have once the first has found the log whole. One that is dead must not stop the cluster.
+	objectionTime = 3 * time.Second
+	// confirmPause spaces the calls to a process that has yet to answer.
+	confirmPause = 100 * time.Millisecond
+	// unconfirmedComplaintEvery outlasts a usual start of all machines.
+	unconfirmedComplaintEvery = 30 * time.Second
 )
 
-var errUnwitnessed = rpc.Unavailable("this catalog has just started, and no shard process has confirmed yet that its log wasn't rolled back")
+var errUnconfirmed = rpc.Unavailable("this catalog has just started, and no shard process has confirmed yet that its log wasn't rolled back")
 
 var errRolledBack = errors.New("a shard process has seen writes that etcd and the object store both lack, so those are old copies. " +
 	"Put the newer ones back, or give those writes up with `spur recover --accept-loss`")
@@ -56,16 +56,16 @@ func (s *Server) checkRollbackStands(ctx context.Context, disk *wire.Meta) error
 	return refusal
 }
 
-// checkWitnessed refuses a caller whose rights the log decides, while that may be an old copy. The cluster's own processes pass no credentials.
-func (r *replica) checkWitnessed(who *wire.Credentials) error {
-	if who == nil || who.Admin || r.witnessed.Load() {
+// checkConfirmed refuses a caller whose rights the log decides, while that may be an old copy. The cluster's own processes pass no credentials.
+func (r *replica) checkConfirmed(who *wire.Credentials) error {
+	if who == nil || who.Admin || r.confirmed.Load() {
 		return nil
 	}
-	return errUnwitnessed
+	return errUnconfirmed
 }
 
-// hearWitnesses sets witnessed once all shard processes have confirmed the log, or one has and the others have had time to object.
-func (r *replica) hearWitnesses() {
+// confirmLog sets confirmed once all shard processes have confirmed the log, or one has and the others have had time to object.
+func (r *replica) confirmLog() {
 	lastComplaint := time.Now()
 	for r.ctx.Err() == nil {
 		var layout *wire.Map
@@ -75,19 +75,19 @@ func (r *replica) hearWitnesses() {
 		}); err != nil {
 			return
 		}
-		if len(layout.Nodes) == 0 || r.askWitnesses(layout.Nodes) {
-			r.witnessed.Store(r.ctx.Err() == nil)
+		if len(layout.Nodes) == 0 || r.askToConfirm(layout.Nodes) {
+			r.confirmed.Store(r.ctx.Err() == nil)
 			return
 		}
-		if time.Since(lastComplaint) > witnessComplaintEvery {
+		if time.Since(lastComplaint) > unconfirmedComplaintEvery {
 			lastComplaint = time.Now()
 			slog.Warn("no shard process has confirmed that the log wasn't rolled back; until one has, only the admin can read from this catalog")
 		}
 	}
 }
 
-// askWitnesses reports whether any has confirmed the log, and waits while one objects. It gives up if none answers for a while, since others may have joined.
-func (r *replica) askWitnesses(nodes []*wire.Node) bool {
+// askToConfirm reports whether any has confirmed the log, and waits while one objects. It gives up if none answers for a while, since others may have joined.
+func (r *replica) askToConfirm(nodes []*wire.Node) bool {
 	round, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	giveUp := time.AfterFunc(peerTimeout, cancel)
@@ -96,8 +96,8 @@ func (r *replica) askWitnesses(nodes []*wire.Node) bool {
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if r.awaitWitness(round, node) && !confirmed.Swap(true) {
-				giveUp.Reset(witnessGrace)
+			if r.awaitConfirmation(round, node) && !confirmed.Swap(true) {
+				giveUp.Reset(objectionTime)
 			}
 		})
 	}
@@ -105,9 +105,9 @@ func (r *replica) askWitnesses(nodes []*wire.Node) bool {
 	return confirmed.Load()
 }
 
-// awaitWitness returns true once a shard process has confirmed the log, and false if ctx ends first.
+// awaitConfirmation returns true once a shard process has confirmed the log, and false if ctx ends first.
 // One that has objected is waited for without limit: its report stops the cluster as soon as the log takes it.
-func (r *replica) awaitWitness(ctx context.Context, node *wire.Node) bool {
+func (r *replica) awaitConfirmation(ctx context.Context, node *wire.Node) bool {
 	for {
 		verdict, err := r.DialTables(node.Address).CheckLog(ctx, &wire.Empty{})
 		if err == nil && !verdict.RolledBack {
@@ -117,7 +117,7 @@ func (r *replica) awaitWitness(ctx context.Context, node *wire.Node) bool {
 			slog.Error("only the admin can read from this catalog", "reason", errRolledBack, "process", node.Name)
 			ctx = r.ctx
 		}
-		if !wait.Sleep(ctx, witnessPause) {
+		if !wait.Sleep(ctx, confirmPause) {
 			return false
 		}
 	}

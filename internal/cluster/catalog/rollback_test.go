@@ -32,7 +32,7 @@ func (m *member) refusals(who *wire.Credentials) []error {
 
 func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadTheirSay(t *testing.T) {
 	answered := make([]error, 4)
-	refused := []error{errUnwitnessed, errUnwitnessed, errUnwitnessed, errUnwitnessed}
+	refused := []error{errUnconfirmed, errUnconfirmed, errUnconfirmed, errUnconfirmed}
 	ada, stranger := &wire.Credentials{User: "ada"}, &wire.Credentials{}
 	restartWithSilent := func(t *testing.T, test func(*cluster, *member)) {
 		run(t, 1, func(t *testing.T, c *cluster) {
@@ -49,7 +49,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 			require.Equal(t, refused, only.refusals(ada))
 			require.Equal(t, refused, only.refusals(stranger))
 			require.Equal(t, answered, only.refusals(admin))
-			require.Equal(t, []error{errUnwitnessed, nil, errUnwitnessed, errUnwitnessed}, only.refusals(pusher))
+			require.Equal(t, []error{errUnconfirmed, nil, errUnconfirmed, errUnconfirmed}, only.refusals(pusher))
 			// A token that the log lacks may be good, so it isn't called unknown. Nor does it fail the check of others.
 			newer := &wire.Credentials{TokenHash: []byte("newer")}
 			require.Equal(t, refused, only.refusals(newer))
@@ -64,16 +64,16 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 	t.Run("all come back", func(t *testing.T) {
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.silent.Clear()
-			time.Sleep(2 * witnessPause)
+			time.Sleep(2 * confirmPause)
 			require.Equal(c.t, answered, only.refusals(ada))
 		})
 	})
 	t.Run("one stays dead", func(t *testing.T) {
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.silent.Delete("first")
-			time.Sleep(witnessGrace - witnessPause)
+			time.Sleep(objectionTime - confirmPause)
 			require.Equal(c.t, refused, only.refusals(ada))
-			time.Sleep(3 * witnessPause)
+			time.Sleep(3 * confirmPause)
 			require.Equal(c.t, answered, only.refusals(ada))
 		})
 	})
@@ -81,7 +81,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.objecting.Store("second", true)
 			c.silent.Clear()
-			time.Sleep(2 * witnessPause)
+			time.Sleep(2 * confirmPause)
 			c.silent.Store("second", true)
 			time.Sleep(time.Minute)
 			require.Equal(c.t, refused, only.refusals(ada))
@@ -90,7 +90,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 	t.Run("one objects late, while the log takes no write", func(t *testing.T) {
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.silent.Delete("first")
-			time.Sleep(2 * witnessGrace)
+			time.Sleep(2 * objectionTime)
 			require.Equal(c.t, answered, only.refusals(ada))
 
 			c.logFull.Store(true)
@@ -105,7 +105,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 	t.Run("both are replaced", func(t *testing.T) {
 		restartWithSilent(t, func(c *cluster, only *member) {
 			c.join("third")
-			time.Sleep(peerTimeout + witnessGrace)
+			time.Sleep(peerTimeout + objectionTime)
 			require.Equal(c.t, answered, only.refusals(ada))
 		})
 	})

@@ -49,7 +49,7 @@ func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (
 // readFor is readCurrent for a caller who may not be the admin.
 func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f func(*state.View) (Resp, error)) (Resp, error) {
 	return readAfter(s, func(r *replica) error {
-		if err := r.checkWitnessed(who); err != nil {
+		if err := r.checkConfirmed(who); err != nil {
 			return err
 		}
 		return r.catchUp(ctx)
@@ -65,18 +65,18 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 		}
 	}
 	var name string
-	var unwitnessed error
+	var unconfirmed error
 	resp, err := readAfter(s, func(r *replica) error {
 		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
-		name, unwitnessed = r.name, r.checkWitnessed(req.Credentials)
+		name, unconfirmed = r.name, r.checkConfirmed(req.Credentials)
 		return r.catchUp(ctx)
 	}, func(v *state.View) (*wire.BeginResponse, error) {
 		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
 		return v.Begin(req, q, time.Now())
 	})
 	// A push needs no shard to be up, and its token can read nothing.
-	if unwitnessed != nil && len(resp.GetPushOwners()) == 0 {
-		return nil, unwitnessed
+	if unconfirmed != nil && len(resp.GetPushOwners()) == 0 {
+		return nil, unconfirmed
 	}
 	if err == nil {
 		resp.FromLeader = resp.Leader == name
@@ -124,15 +124,15 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 
 // Identify implements wire.CatalogServer.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	var witnessed bool
+	var confirmed bool
 	return readAfter(s, func(r *replica) error {
-		witnessed = r.witnessed.Load()
+		confirmed = r.confirmed.Load()
 		return r.catchUp(ctx)
 	}, func(v *state.View) (*wire.IdentifyResponse, error) {
 		resp := v.Identify(req, time.Now())
 		// A log that was rolled back lacks good tokens.
 		for _, owner := range resp.Owners {
-			owner.Unsure = !owner.Live && !witnessed
+			owner.Unsure = !owner.Live && !confirmed
 		}
 		return resp, nil
 	})
@@ -262,8 +262,8 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return nil, err
 	}
 	// The log may take no write just now, and the report must not wait for that.
-	if cmd.GetReportLostEntry() != nil && r.witnessed.Swap(false) {
-		go r.hearWitnesses()
+	if cmd.GetReportLostEntry() != nil && r.confirmed.Swap(false) {
+		go r.confirmLog()
 	}
 	result, err := r.submit(ctx, cmd)
 	if err != nil || result.Overtaken {

@@ -63,7 +63,7 @@ func (p *Peer) logFailure(err error) {
 type monitor struct {
 	// askNothing makes a call that takes the process no work.
 	askNothing func(context.Context) error
-	witnesses  atomic.Pointer[witnesses]
+	hearing    atomic.Pointer[hearing]
 
 	mu     sync.Mutex
 	health health
@@ -107,7 +107,7 @@ func (m *monitor) awaitPing() {
 			m.update(func(h *health) { h.endPing(err == nil, clock()) })
 			return
 		case <-ticker.C:
-			hearsOthers := m.read().state == silent && m.witnesses.Load().hearsOthers()
+			hearsOthers := m.read().state == silent && m.hearing.Load().hearsOthers()
 			m.update(func(h *health) { h.tick(hearsOthers) })
 		}
 	}

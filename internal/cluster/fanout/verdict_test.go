@@ -82,7 +82,7 @@ func TestAGatewayThatHearsNoProcessBlamesOnlyThoseThatAreDown(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble(t, func(t *testing.T) {
-				defer time.Sleep(pingTimeout) // The last witness is pinged as the others' pings end.
+				defer time.Sleep(pingTimeout) // The last other peer is pinged as the others' pings end.
 				spread := apart([]*fake{{takes: paused}}, []*fake{{takes: paused}}, []*fake{{takes: paused}})
 				peers := []*Peer{NewPeer("", "", fanouttest.Caller(c.bystander))}
 				for _, shard := range all {

@@ -139,11 +139,11 @@ func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreM
 }
 
 // Probe returns nil if a store has the marker, and works.
-func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker, witnesses ...objstore.Witness) error {
+func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker, others ...objstore.Finder) error {
 	if err := CheckMarker(ctx, store, marker); err != nil {
 		return err
 	}
-	return objstore.Probe(ctx, store, cluster, witnesses...)
+	return objstore.Probe(ctx, store, cluster, others...)
 }
 
 // IsObjectsFault reports whether a read failed because of its object, and not because the store is down. That is a reason to

@@ -53,12 +53,12 @@ func IsDamage(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrRange) || errors.Is(err, frame.ErrDamaged)
 }
 
-// Witness looks for an object in the store of another process.
-type Witness func(ctx context.Context, name string) error
+// Finder looks for an object in the store of another process.
+type Finder func(ctx context.Context, name string) error
 
-// Probe returns nil if the store takes an object and gives it back, and the witnesses find it too. Only then does
+// Probe returns nil if the store takes an object and gives it back, and the others find it too. Only then does
 // a failed read say something about the object that was read.
-func Probe(ctx context.Context, store Store, cluster string, witnesses ...Witness) error {
+func Probe(ctx context.Context, store Store, cluster string, others ...Finder) error {
 	// It is dated as the oldest object, so the collector takes it if this process dies.
 	const begun = 0
 	sent := []byte(rand.Text())
@@ -70,7 +70,7 @@ func Probe(ctx context.Context, store Store, cluster string, witnesses ...Witnes
 	if err != nil || !bytes.Equal(got, sent) {
 		return fmt.Errorf("the object store doesn't give back what it took (%v)", err) //nolint:errorlint // It must not pass for damage.
 	}
-	for _, find := range witnesses {
+	for _, find := range others {
 		err = errors.Join(err, find(ctx, name))
 	}
 	return errors.Join(err, store.Delete(ctx, name))

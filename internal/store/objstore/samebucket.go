@@ -20,7 +20,7 @@ var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; 
 // checkOthersHave fails if another endpoint denies an object that an attempt has just stored. A write needs
 // no other to be up, unless its host was in a dispute that no answer has settled since.
 func (s *s3Store) checkOthersHave(a *attempt, name string) error {
-	others := s.hosts.witnessesOf(a.host)
+	others := s.hosts.othersThan(a.host)
 	if len(others) == 0 {
 		return nil
 	}
@@ -63,8 +63,8 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 	return a.ctx.Err()
 }
 
-// witnessesOf returns the other endpoints that are worth asking.
-func (h *hosts) witnessesOf(writer *host) []*host {
+// othersThan returns the other endpoints that are worth asking.
+func (h *hosts) othersThan(writer *host) []*host {
 	others := slices.DeleteFunc(slices.Clone(h.list), func(other *host) bool { return *other.EndpointURL() == *writer.EndpointURL() })
 	if writer.disputed.Load() {
 		return others

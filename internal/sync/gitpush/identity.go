@@ -10,9 +10,9 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// Witness reports whether a source holds what a repository on the server was last pushed with.
+// HoldsPushed reports whether a source holds what a repository on the server was last pushed with.
 // It is safe for concurrent use.
-type Witness func(ctx context.Context, c *client.Client, repo *api.Repo) bool
+type HoldsPushed func(ctx context.Context, c *client.Client, repo *api.Repo) bool
 
 // Identity decides which repository on the server is a source's own.
 type Identity struct {
@@ -25,8 +25,8 @@ type Identity struct {
 	// ShortNames are those of the aliases that it had when Spur kept no sources, and names had two parts.
 	ShortNames []string
 	// Holds speaks for this source, and Peers for all that have the same short name, this one included.
-	Holds Witness
-	Peers []Witness
+	Holds HoldsPushed
+	Peers []HoldsPushed
 
 	// TakeOver says that the user named the repository, so it becomes this source's, whoever had it.
 	TakeOver bool
@@ -43,7 +43,7 @@ type Identity struct {
 
 // introducePeers fills in Peers, for sources that are pushed together.
 func introducePeers(sources []*Source) {
-	peers := map[string][]Witness{}
+	peers := map[string][]HoldsPushed{}
 	for _, source := range sources {
 		short := strings.ToLower(source.ShortNames[0])
 		peers[short] = append(peers[short], source.Holds)

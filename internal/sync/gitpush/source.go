@@ -57,9 +57,9 @@ func Open(path string) (*Source, error) {
 	return source, nil
 }
 
-// HoldsAt is the Witness of the repository or folder at path. A plain folder has no history, so any passes for any other,
+// HoldsAt is the HoldsPushed of the repository or folder at path. A plain folder has no history, so any passes for any other,
 // and a clone needs only the commit of a repository that has no readers. That finds it a name, and proves nothing: see isGuess.
-func HoldsAt(path string) Witness {
+func HoldsAt(path string) HoldsPushed {
 	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
 		repo, isGit := git.Find(path)
 		if !isGit {

@@ -325,7 +325,7 @@ func (m *matching) homeOf(p *pair) *source {
 // separate renames new targets that want the same name as another. None of them gets that name,
 // since its readers may be meant for only one. A folder on this machine is named by its whole path instead.
 func (m *matching) separate() {
-	byName, peers := map[string][]*pair{}, map[string][]gitpush.Witness{}
+	byName, peers := map[string][]*pair{}, map[string][]gitpush.HoldsPushed{}
 	for _, p := range m.listed {
 		if !isRenamed(p.target, p.known, p.repo) {
 			p.name = cmp.Or(p.known.Name, p.name) // Otherwise its old name is free for another.

@@ -34,7 +34,7 @@ type target struct {
 	// The plan fills in the rest.
 	from   *source
 	record *record
-	peers  []gitpush.Witness
+	peers  []gitpush.HoldsPushed
 	// repo is the server's repository at the start of the pass, or nil.
 	repo *api.Repo
 	// alsoListed is set for a URL that a mirrored organisation lists too.
@@ -109,7 +109,7 @@ func (t target) shortNames() []string {
 	return []string{t.remote.shortName()}
 }
 
-func (t target) holds() gitpush.Witness {
+func (t target) holds() gitpush.HoldsPushed {
 	if t.localPath() != "" {
 		return gitpush.HoldsAt(t.localPath())
 	}

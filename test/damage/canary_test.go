@@ -24,8 +24,8 @@ const (
 	shutRepo = "witness/shut" // was public once
 	goneRepo = "witness/gone" // was deleted
 	commit   = "current"      // which replaced another
-	// witnessFiles gives each shard a few pages of text.
-	witnessFiles = 200
+	// canaryFiles gives each shard a few pages of text.
+	canaryFiles = 200
 )
 
 // errWrong marks an answer that no fault excuses.
@@ -35,13 +35,13 @@ func wrong(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", errWrong, fmt.Sprintf(format, args...))
 }
 
-type witnesses struct {
+type canaries struct {
 	admin *contract.Client
 	// revoked holds a token that could once read shutRepo.
 	revoked *contract.Client
 }
 
-func witnessFile(repo, commit string, i int) contract.File {
+func canaryFile(repo, commit string, i int) contract.File {
 	content := fmt.Sprintf("lantern %d of %s at %s\n", i, repo, commit)
 	for line := range 12 {
 		content += contract.BlobID(fmt.Sprint(content, line)) + "\n"
@@ -49,14 +49,14 @@ func witnessFile(repo, commit string, i int) contract.File {
 	return contract.File{Path: fmt.Sprintf("f%d.txt", i), Content: content}
 }
 
-func newWitnesses(t *testing.T, admin *contract.Client) witnesses {
+func newCanaries(t *testing.T, admin *contract.Client) canaries {
 	ctx := t.Context()
 	for _, repo := range []string{openRepo, shutRepo, goneRepo} {
 		require.NoError(t, admin.PutRepo(ctx, repo, contract.Settings{Public: true}))
 		for _, id := range []string{"replaced", commit} {
 			push := contract.Push{Repo: repo, Commit: id, Full: true, Wait: true}
-			for i := range witnessFiles {
-				push.Files = append(push.Files, witnessFile(repo, id, i))
+			for i := range canaryFiles {
+				push.Files = append(push.Files, canaryFile(repo, id, i))
 			}
 			_, err := admin.Push(ctx, push)
 			require.NoError(t, err)
@@ -68,12 +68,12 @@ func newWitnesses(t *testing.T, admin *contract.Client) witnesses {
 	require.NoError(t, admin.DeleteRepo(ctx, goneRepo))
 	_, err = admin.JSON(ctx, http.MethodDelete, "/api/v1/tokens", map[string]string{"token": token})
 	require.NoError(t, err)
-	return witnesses{admin, admin.As(token)}
+	return canaries{admin, admin.As(token)}
 }
 
 // audit returns nil if every answer is right and whole. Its error is errWrong if some answer is neither
 // that, nor says that it is incomplete.
-func (w witnesses) audit(ctx context.Context) error {
+func (w canaries) audit(ctx context.Context) error {
 	var failures []error
 	for _, query := range []string{`lantern`, `/lant[a-f]rn \d+ of/`, `org:witness path:.txt`} {
 		failures = append(failures, finds(ctx, w.admin, query, openRepo, shutRepo), finds(ctx, w.admin.As(""), query, openRepo))
@@ -108,8 +108,8 @@ func finds(ctx context.Context, caller *contract.Client, query string, repos ...
 	}
 	lacking := map[contract.Location]string{}
 	for _, repo := range repos {
-		for i := range witnessFiles {
-			file := witnessFile(repo, commit, i)
+		for i := range canaryFiles {
+			file := canaryFile(repo, commit, i)
 			lacking[contract.Location{Repo: repo, Commit: commit, Path: file.Path}] = file.Content
 		}
 	}
@@ -135,7 +135,7 @@ func finds(ctx context.Context, caller *contract.Client, query string, repos ...
 }
 
 // lists reads a repository's stored tree.
-func (w witnesses) lists(ctx context.Context, repo string) error {
+func (w canaries) lists(ctx context.Context, repo string) error {
 	tree, err := w.admin.Tree(ctx, repo, "")
 	if err != nil {
 		return excusable(err, "the tree of "+repo)
@@ -144,9 +144,9 @@ func (w witnesses) lists(ctx context.Context, repo string) error {
 	for _, entry := range tree.Entries {
 		blobs[entry.Name] = entry.Blob
 	}
-	for i := range witnessFiles {
-		file := witnessFile(repo, commit, i)
-		if blobs[file.Path] != contract.BlobID(file.Content) || len(tree.Entries) != witnessFiles || tree.Commit != commit {
+	for i := range canaryFiles {
+		file := canaryFile(repo, commit, i)
+		if blobs[file.Path] != contract.BlobID(file.Content) || len(tree.Entries) != canaryFiles || tree.Commit != commit {
 			return wrong("the tree of %s has %d entries at %q, and %q for %s", repo, len(tree.Entries), tree.Commit, blobs[file.Path], file.Path)
 		}
 	}
@@ -154,7 +154,7 @@ func (w witnesses) lists(ctx context.Context, repo string) error {
 }
 
 // watch audits until stop is called, or until an answer is wrong, which fails the test.
-func (w witnesses) watch(t *testing.T) (stop func()) {
+func (w canaries) watch(t *testing.T) (stop func()) {
 	const every = 200 * time.Millisecond
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
