@@ -108,7 +108,7 @@ func exactCommand() *cobra.Command {
 	t.addFlags(cmd)
 	f.add(cmd, 0)
 	// It takes away the one shortcut in the scan that judges answers. It is off because it is about 10 times slower. Turn it on if you doubt that
-	// shortcut. No journal entry covers it.
+	// shortcut.
 	everyLine := cmd.Flags().Bool("every-line", false, "run the regexp on every line, even one that lacks a required word (about 10 times slower)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		spur, status, err := t.spur(cmd, bench.Spur{})

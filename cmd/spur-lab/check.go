@@ -77,7 +77,7 @@ func recheckCommand() *cobra.Command {
 
 // addJudgement returns a function that checks a record and prints the report as the command's flags say.
 func addJudgement(cmd *cobra.Command) func(record string) error {
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON, with every episode of partial answers and errors")
 	return func(record string) error {
 		report, err := checker.Check(record)

@@ -157,7 +157,7 @@ func parseTime(text string, start time.Time) (time.Time, error) {
 
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "report SAMPLES...", Short: "Print one report from the samples files of several parts, or of a stretch of time"}
-	// It shows when a run went wrong. It is off because the summary is shorter. There is no gain to measure, and no journal entry.
+	// It shows when a run went wrong. It is off because the summary is shorter. Turn it on to find that moment.
 	series := cmd.Flags().Bool("series", false, "print a CSV row for each second instead")
 	return onSamples(cmd, func(cmd *cobra.Command, samples []load.Sample, _ time.Time) error {
 		if *series {

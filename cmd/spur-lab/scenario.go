@@ -31,7 +31,7 @@ func onStage(cmd *cobra.Command, killUsage string, run func(context.Context, *sc
 	cmd.Flags().IntVar(&stage.Repeats, "repeats", 20, "how many times each operation is timed")
 	if killUsage != "" {
 		// It checks the scenario through crashes. It is off because it needs a local cluster, and spoils the timings. Turn it on to check answers and
-		// not speed. There is no gain to measure. No journal entry covers it.
+		// not speed.
 		cmd.Flags().BoolVar(&stage.Kill, "kill", false, killUsage+"; needs --data")
 	}
 	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, data string) (err error) {

@@ -39,7 +39,7 @@ func repoCommand() *cobra.Command {
 
 func repoListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the repositories that you may read", Args: cobra.NoArgs}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each repository")
 	owner := cmd.Flags().String("owner", "", "list only those of this `OWNER`")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -87,7 +87,7 @@ func indexing(repo api.Repo) string {
 
 func repoShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show OWNER/NAME", Short: "Show a repository's settings, and how far it is indexed", Args: cobra.ExactArgs(1)}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		repo, err := c.Repo(cmd.Context(), args[0])

@@ -26,7 +26,7 @@ const (
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag, and whether a host may be stopped", Args: cobra.NoArgs}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	// It shows why searches were slow, in place of the cluster's state. Turn it on when users complain. It only chooses a view, so there is no
 	// gain to measure. See journal/monitoring.md.
@@ -145,7 +145,7 @@ It shows its progress every few seconds, and waits up to 10 minutes for a store 
 The exit status is 0 if they agree, 1 if they differ or something is damaged, and 2 if shards are missing.`,
 		Args: cobra.NoArgs,
 	}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		found, err := c.VerifyInParts(cmd.Context(), func(soFar *api.VerifyReport) {

@@ -50,7 +50,7 @@ With --lines, count the matching lines too. That is always exact, and takes as l
 	flags.BoolVar(&f.lines, "lines", false, "count matching lines, and then their files")
 	flags.IntVar(&f.request.Limit, "limit", api.DefaultGroups, "print at most `N` groups")
 	flags.DurationVar(&f.timeout, "timeout", api.MaxTimeoutMS*time.Millisecond, "estimate if the exact number would take longer")
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	flags.BoolVar(&f.json, "json", false, "print the API's answer")
 	cmd.MarkFlagsMutuallyExclusive("lines", "timeout")
 	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage}

@@ -47,7 +47,7 @@ needs --repo, unless PATH shares history with its indexed commit.`,
 	// It returns only when a search would find the push. It is off because a stored push is safe already, and waiting can take up to 60 s. Turn it
 	// on in a script that searches next. journal/sources.md has times with it; the difference wasn't measured.
 	cmd.Flags().BoolVar(&p.wait, "wait", false, "return once it is searchable, not once it is stored")
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	cmd.Flags().BoolVar(&p.json, "json", false, "print a line of JSON for each repository")
 	return calling(cmd, p.run)
 }

@@ -59,7 +59,7 @@ func removeMembers(cmd *cobra.Command, c *client.Client, name string, users []st
 
 func teamListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List every team", Args: cobra.NoArgs}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each team")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		return printList(cmd.OutOrStdout(), c.Teams(cmd.Context()), *asJSON, func(name string) []any { return []any{name} })
@@ -68,7 +68,7 @@ func teamListCommand() *cobra.Command {
 
 func teamShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show TEAM", Short: "List a team's members", Args: cobra.ExactArgs(1)}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		team, err := c.Team(cmd.Context(), args[0])

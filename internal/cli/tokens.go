@@ -43,7 +43,7 @@ func tokenCreateCommand() *cobra.Command {
 
 func tokenListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list [USER]", Short: "List the tokens that haven't expired", Args: cobra.MaximumNArgs(1)}
-	// Off, since people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each token")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		return printList(cmd.OutOrStdout(), c.Tokens(cmd.Context(), trimName(strings.Join(args, ""))), *asJSON, func(token api.TokenInfo) []any {

@@ -105,7 +105,6 @@ type logFlags struct {
 func (f *logFlags) add(flags *pflag.FlagSet) {
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	// It gives a log collector fields that it needn't parse. It is off because people read text more easily. Turn it on where logs are collected.
-	// Nothing was measured. No journal entry covers it.
 	flags.BoolVar(&f.json, "log-json", false, "log JSON lines")
 }
 

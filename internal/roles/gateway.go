@@ -72,7 +72,7 @@ func gatewayCommand() *cobra.Command {
 func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// It encrypts users' code and tokens. It is off because it needs a certificate, and a gateway listens on loopback unless told otherwise. Turn
-	// it on before others can reach --http. Its cost wasn't measured. No journal entry covers it.
+	// it on before others can reach --http. Its cost wasn't measured.
 	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
 	f.identity.add(cmd)
@@ -83,7 +83,7 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	// load balancer, with that one's addresses. Its gain wasn't measured; journal/pressure.md tells how callers are told apart.
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
 	// It lets a load balancer turn away before a gateway stops, so that no request is refused. It is off because it delays every stop. Turn it on
-	// behind a load balancer, for a little longer than its checks take. Its gain wasn't measured. No journal entry covers it.
+	// behind a load balancer, for a little longer than its checks take. See journal/rolling-upgrades.md.
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 }

@@ -30,7 +30,7 @@ type metricsFlags struct{ listen, tokenFile string }
 func (f *metricsFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.listen, "metrics-listen", "", "`address` for Prometheus's /metrics (default none)")
 	// It serves profiles of a running process. It is off because they show the process's insides, and take CPU. Give a token when you need to find
-	// what is slow. Its cost wasn't measured. No journal entry covers it.
+	// what is slow.
 	flags.StringVar(&f.tokenFile, "debug-token-file", "", "`file` with the token for /debug/pprof/ on that address, which is off without one")
 }
 

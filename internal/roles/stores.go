@@ -29,7 +29,7 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers, one for each host")
 	flags.StringVar(&f.region, "s3-region", "", "the bucket's `region` (default: the one in an AWS endpoint's name, or us-east-1)")
 	// It renews keys by itself, so none is kept in a file. It is off because it asks AWS's metadata service, which other stores lack. Turn it on
-	// for a machine, container or pod that has a role. Nothing was measured. No journal entry covers it.
+	// for a machine, container or pod that has a role.
 	flags.BoolVar(&f.role, "s3-role", false, "take keys from the AWS role of this machine, container or pod")
 }
 

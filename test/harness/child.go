@@ -108,7 +108,7 @@ func workDir(t testing.TB) string {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		reviewLogs(t, dir)
-		// It keeps a failed test's disks and logs. It is off because they fill the disk. Turn it on to debug. There is no gain to measure, and no journal entry.
+		// It keeps a failed test's disks and logs. It is off because they fill the disk. Turn it on to debug.
 		if t.Failed() && os.Getenv("SPUR_TEST_KEEP") != "" {
 			t.Logf("kept %s", dir)
 			return
