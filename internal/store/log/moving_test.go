@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -359,4 +360,31 @@ func TestWritersReadersAndMoversMayRace(t *testing.T) {
 	for _, entry := range live {
 		require.Equal(t, *won[entry.Epoch].Load(), entry)
 	}
+}
+
+// The first mover's write of the copy is held up until a second has finished, and the log has gone on and been trimmed.
+func TestALateWriteOfTheCopyChangesNothing(t *testing.T) {
+	t.Parallel()
+	from, to := newPlace(t), newPlace(t)
+	entries := fill(t, from.client(), 3)
+	held, mayLand := make(chan struct{}), make(chan struct{})
+	noteHeld := sync.OnceFunc(func() { close(held) })
+	slow := log.NewMoving(from.client(), to.through(t, func(request any) error {
+		if puts("/spur/copied")(request) {
+			noteHeld()
+			<-mayLand
+		}
+		return nil
+	}))
+	var moves errgroup.Group
+	moves.Go(func() error { return slow.Move(t.Context()) })
+	<-held
+	require.NoError(t, moving(from, to).Move(t.Context()))
+	entries = appendTo(t, to.client(), appendTo(t, to.client(), entries, "trimmed"), "kept")
+	require.NoError(t, to.client().Trim(t.Context(), 4))
+	close(mayLand)
+	_ = moves.Wait() // On a stalled machine it has given up.
+	all, err := to.client().Read(t.Context(), 1)
+	require.NoError(t, err)
+	require.Equal(t, entries[4:], all)
 }
