@@ -43,6 +43,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
+| [rolling-upgrades](rolling-upgrades.md) | How two releases run side by side, and how data that is too new is told from damage |
+| [moving-a-cluster](moving-a-cluster.md) | How `spur up` moves to several machines with its tokens, and the log to another etcd |
 | **The index** | |
 | [index-layout](index-layout.md) | Which grams are indexed, and what a posting points to |
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |

@@ -29,7 +29,7 @@ That also suits rolling upgrades, where one entry will end the time in which the
 
 It lists format 1's repositories by audience at 0.3 µs and 21 bytes each (`BenchmarkConversion`, 200,000 repositories, without the commit). By extrapolation,
 40 M would take 13 s and a write of 840 MB, once, and only when coming straight from the first release. Their popularity still takes many entries, because each change goes to every shard process.
-No history is converted, so cursors from before an upgrade end.
+No history is converted, so at first all cursors from before an upgrade ended. But d26cf91 already ranks as today's release does, and its history has today's form unless a team of format 1 is left. So its snapshots are now kept, which took one condition. A cursor from its binary gives the same pages after the upgrade.
 
 Three old forms stay in today's code, as data and not as branches: a row with a single chore, a pending push that shares no holds, and a source with no origin.
 Converting the last would rewrite every repository, and programs still write such sources.
@@ -47,7 +47,7 @@ No test reaches a cluster that has used up its ids in an old format. There a ref
 
 `ByTierOnly` let a replica answer while it indexed old segments again. Now it answers nothing until it is done, and counts as missing, as
 a replica from an old checkpoint already did. That took the flag out of the catalog, the leader, the searcher, the scan and their models.
-The price is paid by clusters that skip d26cf91: their answers are partial for that time. And a later release that finds other definitions can't roll without a like flag.
+The price is paid by clusters that skip d26cf91: their answers are partial for that time. Undoing that would bring all of this code back for old programs alone, so it stays. And a later release that finds other definitions can't roll without a like flag.
 
 ## What it cost
 
