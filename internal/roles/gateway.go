@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -154,7 +153,6 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	wire.RegisterPackerServer(p.Server, cfg.Ingester.Packer())
 	listGateways := func(addresses []string) {
 		owners.List(addresses)
-		headroom.SetPeers(len(addresses))
 		cfg.Ingester.ListGateways(addresses)
 	}
 	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: listGateways})

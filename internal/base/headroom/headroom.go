@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -28,19 +27,6 @@ const (
 
 // Keep sets the collector's pace after each collection, for the life of the process. Call it once.
 func Keep() { pace(reading{}) }
-
-// peers is what SetPeers was last told.
-var peers atomic.Int64
-
-// SetPeers says how many processes like this one, with this one, every request waits for. A request meets the
-// collections of them all, so with more than a few, each gets more room and collects less often.
-func SetPeers(count int) { peers.Store(int64(count)) }
-
-// mostRoom is the most garbage between collections.
-func mostRoom() uint64 {
-	const peersPerStep, mostSteps = 2, 4
-	return maxBytes * uint64(min(max(1, peers.Load()/peersPerStep), mostSteps))
-}
 
 // reading is how many bytes had been allocated by some time.
 type reading struct {
@@ -65,7 +51,7 @@ var operatorsLimit = debug.SetMemoryLimit(-1)
 // heap would otherwise multiply one that a burst has made large. And the holes that huge buffers leave go back to the system.
 func setPace(live, perSecond uint64) {
 	debug.SetGCPercent(percent(live, perSecond))
-	room := max(mostRoom(), live*minPercent/100)
+	room := max(maxBytes, live*minPercent/100)
 	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+room*3/2)))
 }
 
@@ -85,5 +71,5 @@ func besidesHeap() uint64 {
 
 func percent(live, perSecond uint64) int {
 	live = max(live, runtimeFloor)
-	return int(max(minPercent, 100*min(max(live, perSecond*uint64(apart.Seconds())), mostRoom())/live))
+	return int(max(minPercent, 100*min(max(live, perSecond*uint64(apart.Seconds())), maxBytes)/live))
 }
