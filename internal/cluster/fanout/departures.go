@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"math"
 	"sync"
 	"time"
 )
@@ -41,9 +40,6 @@ func (d *departures) next(groups []*group) (wait time.Duration, rotation uint64)
 	if d.last <= now {
 		gap := min(longestGap, time.Duration(d.routes)*gapPerRoute)
 		d.last, d.routes = max(now, d.last+gap), 0
-		if d.last > now {
-			d.last = now + untilStep(gap)
-		}
 		d.count++
 	}
 	for _, g := range groups {
@@ -70,11 +66,4 @@ func (d *departures) forHedges(calls int) time.Duration {
 	}
 	d.hedgesPaidUntil = paidUntil
 	return early
-}
-
-// untilStep returns the time until the wall clock's next multiple of a gap, rounded to a power of two. So all
-// owners leave together, as far as their clocks agree, and a search waits for one departure and not for the last of many.
-func untilStep(gap time.Duration) time.Duration {
-	step := time.Duration(1) << int(math.Round(math.Log2(float64(gap))))
-	return step - time.Duration(time.Now().UnixNano())%step
 }
