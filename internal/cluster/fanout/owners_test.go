@@ -429,6 +429,29 @@ func TestOneBriefStallGetsNoOwnerBypassed(t *testing.T) {
 	})
 }
 
+func TestPartsThatAreALittleLateLeaveRacesForAStall(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		defer time.Sleep(2 * pingTimeout)
+		c := newWideCluster()
+		searcher, owner := &c.gateways[0], &c.gateways[1]
+		for i := range c.processes {
+			c.processes[i].slowBy(5 * time.Millisecond)
+		}
+		owner.in.slowBy(leastLatePart - 3*time.Millisecond) // It is raced, and wins.
+		for range 2 * savedRaces {
+			c.search(t, searcher.Owners, &wire.View{})
+			time.Sleep(longestGap)
+		}
+		require.Greater(t, searcher.calls.Load(), int64(2*savedRaces*leastRange), "some were raced")
+		pause(&owner.in)
+		for range lossesToBypass {
+			began := time.Now()
+			c.search(t, searcher.Owners, &wire.View{})
+			require.Less(t, time.Since(began), 2*leastLatePart)
+		}
+	})
+}
+
 func TestSlowOwnersDoNotBringBackDirectCalls(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

@@ -87,6 +87,15 @@ func (r *relay[A]) isLate() bool {
 	return lateAfter > 0 && clock()-r.began >= lateAfter
 }
 
+// spendRace reports whether the budget allows a late part a race. On busy gateways many parts are a little late, and
+// would use it all up. An owner that then stalled would lose no race, and so not be bypassed. So half is kept for parts that are well overdue.
+func (r *relay[A]) spendRace() bool {
+	if wellOverdue := clock()-r.began >= time.Duration(r.lateAfter.Load())*3/2; wellOverdue {
+		return r.races.Spend(savedRaces)
+	}
+	return r.races.Spend(savedRaces / 2)
+}
+
 func (r *relay[A]) isBypassed(o *owner) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -141,7 +150,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.seemsLost(p.owner, hadServed) {
 			r.judge(p.owner, (*standing).fail)
 		}
-		if r.isBypassed(p.owner) || r.isLate() && r.races.Spend(savedRaces) {
+		if r.isBypassed(p.owner) || r.isLate() && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
 		review.Reset(reviewPartsEvery)
