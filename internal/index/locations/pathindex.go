@@ -6,7 +6,14 @@ import (
 )
 
 // lineOf returns the line of the index of paths that has a position.
-func (r *Run) lineOf(position uint32) uint32 { return uint32(gallop(r.lines, position+1) - 1) }
+// Lines are spread about evenly, so it searches from a guess. A search from before a huge push asks for each file that this ended.
+func (r *Run) lineOf(position uint32) uint32 {
+	line := int(uint64(position) * uint64(len(r.lines)-1) / uint64(len(r.ranked)))
+	for step := 1; r.lines[line] > position && line > 0; step *= 2 {
+		line = max(0, line-step)
+	}
+	return uint32(line + gallop(r.lines[line:], position+1) - 1)
+}
 
 // PreloadHeader asks the processor for what every search reads of the run itself.
 func (r *Run) PreloadHeader() { prefetch.Value(r) }

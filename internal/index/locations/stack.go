@@ -52,6 +52,9 @@ func (s Stack) LiveIn(epoch uint64, positions func(*Run) []uint32) iter.Seq[Ref]
 
 // LiveUnder reports whether e makes its location live at an epoch, given the runs that are newer than its own.
 func (e Ref) LiveUnder(newer Stack, epoch uint64) bool {
+	if len(newer) == 0 {
+		return e.governs(epoch, nil)
+	}
 	return e.governs(epoch, newer.Find(e.Blob(), nil))
 }
 

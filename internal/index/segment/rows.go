@@ -19,6 +19,8 @@ const (
 	BufferedText = 4 << 20
 	// signatureSize is the memory that each block of a small segment takes to build, however short it is.
 	signatureSize = grams.Rows / 8
+	// BufferedDocs is the most that a small segment in memory may have.
+	BufferedDocs = BufferedText / signatureSize
 )
 
 // staysSmall says whether so much text in so many docs is best left unindexed.

@@ -54,7 +54,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 			p.add(f.Path, all.Append(nil, f.Blob))
 		}
 		n.seq++
-		push := &wire.Push{Seq: n.seq, Repo: 1, Bundles: make([]*wire.BundleRef, 2)}
+		push := &wire.Push{Seq: n.seq, Repo: 1, Bundles: make([]*wire.BundleRef, (len(p.ops)+len(removals)-1)/filesPerSlice+1)}
 		timed(label+"-stage", func(ctx context.Context) error { return n.stageInSlices(ctx, push, p, removals) })
 		step(label, &wire.Update{Accepted: []*wire.Push{push}, Published: []uint64{push.Seq}})
 		for _, op := range p.ops {
@@ -71,9 +71,10 @@ func BenchmarkHugeRepository(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
+const filesPerSlice = 5000
+
 // stageInSlices gives the shard a push as it would get it from bundles for 16 shards, and merges between them.
 func (n *bench) stageInSlices(ctx context.Context, push *wire.Push, p benchPush, removals []*wire.Op) error {
-	const filesPerSlice = 4000
 	ops := slices.Concat(p.ops, removals)
 	for first := 0; first < len(ops); first += filesPerSlice {
 		end := min(first+filesPerSlice, len(ops))

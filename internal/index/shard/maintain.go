@@ -297,7 +297,7 @@ func (s *Shard) mergeContents(inputs []content, output mergeOutput) job {
 		parts[i], segments[i] = c.part, c.Segment
 	}
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
-	large := textBytes(inputs) > output.unindexedLimit || slices.ContainsFunc(inputs, isIndexedFile)
+	large := textBytes(inputs) > output.unindexedLimit || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
 	return s.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		kept, err := s.docsToKeep(ctx, snap, inputs)
 		if err != nil {

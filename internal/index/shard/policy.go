@@ -262,6 +262,13 @@ func (s *Shard) withNextMerge(unindexed []content, quiet time.Duration) []conten
 	return slices.Concat(indexed[min(from, len(indexed)):], unindexed)
 }
 
+func docCount(contents []content) (n int) {
+	for _, c := range contents {
+		n += int(c.Len())
+	}
+	return n
+}
+
 func textBytes(contents []content) (n int64) {
 	for _, c := range contents {
 		n += c.TextBytes()

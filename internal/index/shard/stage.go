@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,8 @@ const (
 	maxUnwritten = 8 * segment.BufferedText
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
 	maxLooseEvents = 2048
+	// While more slices are to come, so many may wait, in about 5 MB. Smaller runs would be merged, and their paths indexed again.
+	maxWaitingEvents = 1 << 15
 	// eventsPerRun take about 50 MB on their way into a run. It is for work that makes any number.
 	eventsPerRun = 1 << 18
 )
@@ -46,6 +49,8 @@ type stagedPush struct {
 	repo uint32
 	// isHuge means that it has several bundles.
 	isHuge bool
+	// slicesToCome counts its bundles, less the calls of Stage so far.
+	slicesToCome atomic.Int32
 	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
 	pins map[blob.ID]struct{}
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
@@ -201,10 +206,13 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 		p = &stagedPush{repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
 		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
 		s.staged[push.Seq] = p
-		if p.isHuge = len(push.Bundles) > 1; p.isHuge {
+		p.isHuge = len(push.Bundles) > 1
+		p.slicesToCome.Store(int32(len(push.Bundles)))
+		if p.isHuge {
 			s.hugePushes++
 		}
 	}
+	p.slicesToCome.Add(-1)
 	for _, op := range ops {
 		id := blob.ID(op.Blob)
 		if _, pinned := p.pins[id]; !pinned && !op.Remove {
@@ -327,7 +335,7 @@ func (s *Shard) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush b
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	at := s.newPlace(size > segment.BufferedText/2)
+	at := s.newPlace(size > segment.BufferedText/2 || len(docs) > segment.BufferedDocs)
 	at.ofHugePush = ofHugePush
 	var seg *segment.Segment
 	var err error

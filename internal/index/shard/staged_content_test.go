@@ -67,3 +67,12 @@ func TestWhatADiscardedHugePushLeftGoesWhileAnotherIsStaged(t *testing.T) {
 	w.settle(s)
 	require.EqualValues(t, len(kept.ops), s.Stats().Blobs)
 }
+
+func TestAHugePushsEventsBecomeOneRunBeforeItIsPublished(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	p := w.stageHuge(1, "huge", 250, func(int) {})
+	staged := w.shards[0].staged[p.Seq]
+	require.Less(t, len(staged.loose), maxLooseEvents)
+	require.Len(t, staged.runs, 1)
+}

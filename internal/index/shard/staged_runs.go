@@ -25,7 +25,7 @@ func (p *stagedPush) keep(events, unclassified []locations.Event) {
 func (p *stagedPush) manyLoose() []locations.Event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.loose) < maxLooseEvents {
+	if len(p.loose) < maxLooseEvents || len(p.loose) < maxWaitingEvents && p.slicesToCome.Load() > 0 {
 		return nil
 	}
 	return slices.Clip(p.loose)
