@@ -210,9 +210,10 @@ func (c *Cluster) Token(ctx context.Context, user string) (token string, err err
 	return token, err
 }
 
-// Settle waits until every shard serves, every push is searchable and, if merged is set, no merge is left.
+// Settle waits until every shard serves, every earlier push is searchable and, if merged is set, no merge is left.
 func (c *Cluster) Settle(ctx context.Context, merged bool) (status *api.Status, err error) {
 	// Status trails the shards' reports, so it must say so several times running.
+	drained := false // Once is enough, since others may go on pushing.
 	for calm := 0; calm < 6; calm++ {
 		err = c.Admin(ctx, func(ctx context.Context, server *client.Client) (err error) {
 			status, err = server.Status(ctx)
@@ -221,7 +222,8 @@ func (c *Cluster) Settle(ctx context.Context, merged bool) (status *api.Status, 
 		if err != nil {
 			return nil, err
 		}
-		if status.PendingPushes > 0 || status.Shards.Serving < status.Shards.Total || merged && status.Shards.Merging > 0 {
+		drained = drained || status.PendingPushes == 0
+		if !drained || status.Shards.Serving < status.Shards.Total || merged && status.Shards.Merging > 0 {
 			calm = -1
 		}
 		if !wait.Sleep(ctx, 250*time.Millisecond) {
