@@ -22,6 +22,8 @@ const (
 	// Forks look for their origin at pauses that double within these bounds, for as long as a push may take to be searchable.
 	firstOriginPause, longestOriginPause = 100 * time.Millisecond, time.Second
 	originPatience                       = time.Minute
+	// A file that is sent, and a request, are as much work for a loader as so many files that are only named.
+	sentFileWork, repoWork = 20, 50
 )
 
 // Bulk loads a part of a corpus. Run again, it skips the repositories that are there.
@@ -72,7 +74,7 @@ type family struct {
 	pushed chan struct{}
 }
 
-// families returns those of the part, and how many repositories they have. Each goes to the part that has fewest files so far.
+// families returns those of the part, and how many repositories they have. Each goes to the part that has least work so far.
 func (b *Bulk) families(c *corpus.Corpus) (own []*family, repos int) {
 	var all []*family
 	byOrigin := map[int]*family{}
@@ -84,10 +86,11 @@ func (b *Bulk) families(c *corpus.Corpus) (own []*family, repos int) {
 		byOrigin[index] = &family{origin: index, pushed: make(chan struct{})}
 		all = append(all, byOrigin[index])
 	}
-	files := make([]int, b.Part.count())
+	work := make([]int, b.Part.count())
 	for _, f := range all {
-		least := slices.Index(files, slices.Min(files))
-		files[least] += c.Repo(f.origin).Len() * (1 + len(f.forks))
+		least := slices.Index(work, slices.Min(work))
+		origin := c.Repo(f.origin)
+		work[least] += sentFileWork*origin.OwnLen() + (repoWork+origin.Len())*(1+len(f.forks))
 		if least == b.Part.index {
 			own, repos = append(own, f), repos+1+len(f.forks)
 		}
