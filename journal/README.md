@@ -108,6 +108,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals. **Partly superseded by [healing-deletes-nothing](healing-deletes-nothing.md)** |
 | [healing-deletes-nothing](healing-deletes-nothing.md) | What a shard keeps while a repository is damaged, and who says when that ends |
 | [one-budget-for-pushes](one-budget-for-pushes.md) | How a gateway and the shards keep a flood of pushes from hurting searches |
+| [holding-pushes-back](holding-pushes-back.md) | Why pushes waited that there was room for, and when they now give way to shards and to searches |
+| [packers](packers.md) | Why a few gateways store all small pushes, and what an import costs each role |
 | [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why that isn't enough |
 | [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |

@@ -20,7 +20,7 @@ Each comparison ran both commits three times, in turn, on a virtual machine of 3
 On the busy host, the cores waited for other tenants for 33, 30 and 19 s in d26cf91's runs, and 57, 29 and 6 s in the others. So only the middle pair is like for like. On the quiet host they waited under 2 s.
 
 **Where the shards barely keep up, the slowest pushes now wait far longer.** In the worst run the load generator also dropped 2% of its pushes.
-The cause hasn't been isolated. Two suspects are both in [the budget for pushes](one-budget-for-pushes.md):
+It was [the first](holding-pushes-back.md) of two suspects, which are both in [the budget for pushes](one-budget-for-pushes.md):
 
 - The backlog is bounded at about two seconds, and d26cf91 carried this load with a median lag of 1.9 to 2.7 s. Owners take turns, so the busiest would bear all of the delay.
 - 21e01c6 spaces the turns of pushes while searches wait for a core, which doesn't help if it is the shards that took the cores.

@@ -17,8 +17,9 @@ const (
 	// longestRetryAfter keeps a client from being sent away for longer than a flood may last.
 	longestRetryAfter = time.Minute
 	// paceMemory is about how long the pace at which pushes end is averaged over, and slowestPace the most that is expected between two.
+	// Refusals at that pace cost little, whereas a slower one would have a brief stall send thousands of clients away for a minute.
 	paceMemory  = 500 * time.Millisecond
-	slowestPace = 20 * time.Millisecond
+	slowestPace = 5 * time.Millisecond
 )
 
 var pushesOpen = promauto.NewGauge(prometheus.GaugeOpts{Name: "spur_pushes_open", Help: "Pushes that this gateway is working on, or that wait in its line."})
