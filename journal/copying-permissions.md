@@ -51,6 +51,7 @@ Readers follow the host's id in a repository's origin, which a token that can on
 
 - **A site admin's token seemed proof of whole listings.** One that is limited to public resources is still an admin's, lists every user, and lists 3 of 26 repositories with a total that agrees. A team that has an unlisted repository now shows it up.
 - **Only permissions seemed at stake when a token loses its rank.** The test lost a repository too: the mirror believed the shorter listing, and copied readers no longer kept it from deletion. Deletions now wait for a whole token.
+- **An account's state seemed to matter only to its own reading.** A random history found that Gitea lets no one clone the repositories of a user who isn't active, while its API lists them and their collaborators. They now have no readers, and aren't mirrored.
 - **Checking totals seemed right for every listing.** Gitea's total for an organisation counts repositories that it hides from a member's token. Only surveys check it.
 - **Gitea's totals for a team are stored counters.** Rows that were put into its database without them made every such team fail, as would a counter that has drifted.
 - The hosts' client libraries weren't used for surveys, since they read an absent `prohibit_login` or `private` as false. Nor was `ghinstallation`, which brings a second copy of GitHub's client for two requests.

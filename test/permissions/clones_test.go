@@ -44,7 +44,7 @@ func (g *gitea) buildAwkward() {
 		g.collaborate(org+"/secret", append(both("collab"), "blocked")...)
 		g.do("PUT /orgs/"+org+"/blocks/blocked", nil)
 	}
-	for _, repo := range []string{"pat/open", "pat/turned", "sam/open"} {
+	for _, repo := range []string{"pat/open", "pat/turned", "sam/open", "inactive/open", "prohibited/open"} {
 		g.addRepo(repo, false)
 		g.collaborate(repo, both("collab")...)
 	}
@@ -79,7 +79,7 @@ func TestEachAwkwardAccountReadsWhatItCanClone(t *testing.T) {
 	s := g.mirror()
 	s.once()
 	reads := g.requireSame(s, "")
-	require.Equal(t, []string{"pat/open", "pub/open"}, reads["r-stranger"])
+	require.Equal(t, []string{"pat/open", "prohibited/open", "pub/open"}, reads["r-stranger"])
 	require.Contains(t, reads["renamed"], "pri/secret")
 	require.Empty(t, s.found(""), "without --public, even the host's public code needs a sign-in")
 

@@ -3,6 +3,7 @@ package forge
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -186,16 +187,27 @@ func giteaReposPath(org string) string {
 	return "orgs/" + url.PathEscape(org) + "/repos"
 }
 
-func (a giteaAPI) list(ctx context.Context) (repos []Repo, _ error) {
+// list leaves out what can't be fetched.
+func (a giteaAPI) list(ctx context.Context) (repos []Repo, err error) {
 	api := a.rest("", nil)
 	api.ignoresTotals = true
+	var users []giteaUser
+	if a.isWholeHost() && !a.account.isAnonymous() {
+		// Only an admin is told who is inactive. For any other token, those users' repositories are listed, and their fetches fail.
+		users, err = list[giteaUser](ctx, api, "admin/users?is_active=false")
+		if err != nil && !hasStatus(err, http.StatusForbidden) {
+			return nil, err
+		}
+	}
+	inactive := inactiveAmong(users)
 	listed, err := list[struct {
 		gitea.Repository
 		// HasCode is nil before Gitea 1.25.
 		HasCode *bool `json:"has_code"`
 	}](ctx, api, giteaReposPath(a.name))
 	for _, r := range listed {
-		if r.HasCode == nil || *r.HasCode {
+		isClosed := r.HasCode != nil && !*r.HasCode || r.Owner != nil && inactive[r.Owner.ID]
+		if !isClosed {
 			repos = append(repos, fromGitea(&r.Repository))
 		}
 	}

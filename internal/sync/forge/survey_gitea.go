@@ -78,9 +78,11 @@ func (g giteaSurveyor) rank(ctx context.Context) (Rank, error) {
 }
 
 func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
-	if err := g.readAccounts(ctx, found); err != nil {
+	users, err := list[giteaUser](ctx, g.rest(""), "admin/users")
+	if err != nil {
 		return err
 	}
+	g.noteAccounts(users, found)
 	if _, isListed := found.Accounts[rank.user]; !isListed {
 		return ErrLowRank
 	}
@@ -95,6 +97,8 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 	if err != nil {
 		return err
 	}
+	inactive := inactiveAmong(users)
+	repos = slices.DeleteFunc(repos, func(repo giteaRepo) bool { return !repo.HasCode || inactive[repo.Owner.ID] })
 	err = forEach(ctx, repos, func(ctx context.Context, repo giteaRepo) error {
 		return found.notePart(RepoPart(repo.ID), g.readRepo(ctx, repo, teamsOf[repo.ID], found))
 	})
@@ -104,8 +108,16 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 	return g.confirmListing(ctx, teamsOf, found)
 }
 
-func (g giteaSurveyor) readAccounts(ctx context.Context, found *findings) error {
-	users, err := list[giteaUser](ctx, g.rest(""), "admin/users")
+// inactiveAmong returns the ids of the users whose repositories Gitea lets no one clone, not even an admin.
+func inactiveAmong(users []giteaUser) map[int64]bool {
+	inactive := map[int64]bool{}
+	for _, user := range users {
+		inactive[user.ID] = !user.Active
+	}
+	return inactive
+}
+
+func (g giteaSurveyor) noteAccounts(users []giteaUser, found *findings) {
 	for _, user := range users {
 		if !user.Active || user.ProhibitLogin {
 			continue
@@ -121,7 +133,6 @@ func (g giteaSurveyor) readAccounts(ctx context.Context, found *findings) error 
 			found.Groups[unrestricted] = append(found.Groups[unrestricted], user.ID)
 		}
 	}
-	return err
 }
 
 func (g giteaSurveyor) listRepos(ctx context.Context) (all []giteaRepo, _ error) {
@@ -208,9 +219,6 @@ func (g giteaSurveyor) readTeam(ctx context.Context, team giteaTeam, teamsOf map
 }
 
 func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []string, found *findings) error {
-	if !repo.HasCode {
-		return nil
-	}
 	users, err := g.readCollaborators(ctx, repo, found.Accounts)
 	if err != nil {
 		return err
