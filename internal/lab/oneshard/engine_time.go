@@ -19,8 +19,8 @@ import (
 type Timing struct {
 	// answers have the CPU time of the searching thread as their waits.
 	answers []Answer
-	// hits counts each query's pieces of pages from the cache.
-	hits []uint64
+	// reading is by query.
+	reading []disk.Meter
 	// process is the CPU time of all threads, and so includes the collector's.
 	process     time.Duration
 	disk        disk.Meter
@@ -53,7 +53,7 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 			return nil, fmt.Errorf("searching for %q: %w", q, err)
 		}
 		t.answers[i] = Answer{Query: q, Wait: cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began, VerifiedBytes: found.Work.VerifiedBytes}
-		t.hits = append(t.hits, run.Disk.Hits)
+		t.reading = append(t.reading, *run.Disk)
 		t.disk.Reads += run.Disk.Reads
 		t.disk.Hits += run.Disk.Hits
 	}
@@ -89,7 +89,8 @@ func (t *Timing) Slowest(count int) []int {
 // List writes what each of some queries took.
 func (t *Timing) List(w io.Writer, indexes []int) {
 	for _, i := range indexes {
-		answer := t.answers[i]
-		fmt.Fprintf(w, "%7.2f ms %6d KB verified %6d from the cache  %s\n", 1e3*answer.Wait.Seconds(), answer.VerifiedBytes>>10, t.hits[i], answer.Query)
+		answer, reading := t.answers[i], t.reading[i]
+		fmt.Fprintf(w, "%7.2f ms %6d KB verified %4d reads %4d slow %6d from the cache  %s\n",
+			1e3*answer.Wait.Seconds(), answer.VerifiedBytes>>10, reading.Reads, reading.Slow, reading.Hits, answer.Query)
 	}
 }
