@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/prefetch"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // In a large cluster most calls find nothing, in a few shards of a few parts each. Their time is nearly all in waits for
@@ -72,11 +74,33 @@ func (r *request) preloadTerms(shards []*shardView) {
 			}
 		}
 	}
+	// A language or an extension may rule a segment out before any of its lists is read.
+	r.preload(len(r.labels) == 0)
+}
+
+// preload takes what is expected. It reads from disk only what is sure to be needed, and only while searches wait for that.
+func (r *request) preload(isSure bool) {
+	fromDisk := isSure && !r.run.Disk.Background && disk.Busy()
 	// Damage is left for the search to meet, which knows whose it is.
 	_ = locations.Guard(func() error {
-		r.scratch.Preload()
+		r.scratch.Preload(fromDisk)
 		return nil
 	})
+}
+
+// preloadNames asks for a class's lists in some of a shard's contents.
+func (s *shardView) preloadNames(class rank.Class, sources []source) {
+	if len(sources)*len(s.termsOf[class]) > mostPreloaded {
+		return
+	}
+	for _, src := range sources {
+		if content, ok := src.(*contentSource); ok {
+			for _, term := range s.termsOf[class] {
+				s.scratch.Expect(content.Segment, s.namePlans().content[term][class])
+			}
+		}
+	}
+	s.preload(true)
 }
 
 // expect notes that the shard is about to be asked for a term's candidates.

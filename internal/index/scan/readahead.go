@@ -2,43 +2,84 @@ package scan
 
 import "github.com/spur-search/spur/internal/index/disk"
 
-// A read from disk blocks its goroutine, so a scan that waits for each block in turn keeps
-// one disk read in flight for each request. Once a request has seen slow reads, a second pass runs
-// ahead of each segment's stream and asks the kernel for the blocks that will be needed.
+// A read from disk blocks its goroutine, so a scan that waits for each block in turn keeps one disk read in
+// flight for each request. Once a request has seen slow reads, it asks the kernel for the blocks of the candidates that come
+// next: those that wait in the queue, and those that a scout finds, which is a second pass that runs ahead of a stream.
+//
+// It asks for no more candidates than it has already read, so a short page wastes little.
 const (
 	// slowReads tells a disk from a thread that was merely descheduled.
 	slowReads = 2
+	// A wide search wants so few files of a shard that it reads no more than plainlyRead, unless some fail to match.
+	plainlyRead = 2
 	// maxAhead candidates fill a disk's queue.
 	maxAhead = 32
 	// blocksAhead of each are enough for the first lines of most files.
 	blocksAhead = 4
 )
 
-// readAhead is called once for each of a stream's candidates. It prefetches no more candidates
-// than the stream has already read, so a short page wastes little. It prefetches none if locations
-// are ruling most candidates out.
-func (s *scan) readAhead(st *stream, verified bool) {
-	st.seen++
-	st.lead = max(0, st.lead-1)
-	if verified {
-		st.read++
+// readAhead is called once for each candidate, with its stream if it has one, and says whether it was read.
+func (s *scan) readAhead(st *stream, wasRead bool) {
+	if st != nil {
+		st.note(wasRead)
 	}
-	src, ok := st.source.(*contentSource)
-	if !ok || s.run.Disk.Slow < slowReads || 2*st.read < st.seen {
+	if !wasRead {
 		return
 	}
-	if s.run.Disk.Background && disk.Busy() {
+	s.filesRead++
+	lead := min(maxAhead, s.filesRead-plainlyRead)
+	if lead <= 0 || s.run.Disk.Slow < slowReads || s.run.Disk.Background && disk.Busy() {
+		return
+	}
+	s.readQueueAhead(lead)
+	if st != nil && 2*st.read >= st.seen { // Otherwise locations are ruling most of its candidates out.
+		s.readStreamAhead(st, lead)
+	}
+}
+
+func (s *stream) note(wasRead bool) {
+	s.seen++
+	s.lead = max(0, s.lead-1)
+	if wasRead {
+		s.read++
+	}
+}
+
+// readQueueAhead takes the top of the heap, which is about what comes next. A later class may never be reached.
+func (s *scan) readQueueAhead(lead int) {
+	class := s.queue[0].key.rank.class()
+	for i := 1; i < min(1+lead, len(s.queue)); i++ {
+		e := &s.queue[i]
+		if e.bounded && !e.isReadAhead && e.key.rank.class() == class {
+			e.isReadAhead = true
+			s.prefetchText(e.shard, e.found)
+		}
+	}
+}
+
+func (s *scan) readStreamAhead(st *stream, lead int) {
+	if st.pass.cursors() == nil {
 		return
 	}
 	if st.lead == 0 && (st.scout == nil || !st.scout.ended()) {
-		st.scout = &stream{source: src, pieces: st.pieces, current: st.current, at: st.at + 1}
+		st.scout = &stream{source: st.source, pieces: st.pieces, current: st.current, at: st.at + 1}
 	}
-	for ; st.lead < min(maxAhead, st.seen) && st.scout.advance(); st.lead++ {
+	for ; st.lead < lead && st.scout.advance(); st.lead++ {
+		s.prefetchText(s.file.shardView, st.scout.found())
+	}
+}
+
+// prefetchText starts to read the first blocks where a shard's blob may match, if it is known where its content is.
+func (s *scan) prefetchText(shard *shardView, at found) {
+	if at.cursors == nil {
+		return
+	}
+	shard.guard(func() {
 		for _, term := range s.lineTerms {
-			blocks := st.scout.pass.cursors().term(term).Blocks(st.scout.at)
+			blocks := at.cursors.term(term).Blocks(at.doc)
 			for _, block := range blocks[:min(blocksAhead, len(blocks))] {
-				src.Prefetch(block)
+				at.cursors.segment.Prefetch(block)
 			}
 		}
-	}
+	})
 }

@@ -23,6 +23,9 @@ type scan struct {
 	// That spares later passes, which meet most blobs again.
 	placed map[blob.ID]Rank
 
+	// filesRead counts the candidates whose text it has read.
+	filesRead int
+
 	// few is how many candidates of one source are gathered.
 	few      int
 	gathered []entry // scratch space
@@ -83,9 +86,7 @@ func (s *scan) takeFirst(visit func(entry) (stop bool)) (stop bool) {
 		if visit(e) || s.err != nil {
 			return true
 		}
-		if e.stream != nil {
-			s.readAhead(e.stream, s.file.blocksRead > blocksRead)
-		}
+		s.readAhead(e.stream, s.file.blocksRead > blocksRead)
 	}
 	s.advanceFirst()
 	return false

@@ -16,12 +16,14 @@ import (
 // pages, and the page. So a request first says what it expects to ask of all its segments. Preload then takes
 // each of those steps for all the lists together, and the search finds their bytes at hand.
 //
-// It does the same for a list that is absent as for one that isn't, and reads nothing from disk.
+// Waits for the disk overlap in the same way: if several lists that are sure to be read aren't cached, it asks the kernel for them all.
+//
+// It does the same for a list that is absent as for one that isn't.
 type lookahead []expectedList
 
 type expectedList struct {
-	in   *stored
-	slot uint32
+	in *stored
+	lead
 	// at and size are in the file, once the directory has been read.
 	at   uint64
 	size int
@@ -31,7 +33,7 @@ const (
 	// leadsOfConjunction are its rarest slots, after which it is usually empty.
 	leadsOfConjunction = 3
 	// mostLeads keeps a long alternation from pushing its own lists out of the processor's cache again.
-	mostLeads = 12
+	mostLeads = 16
 	// leadingRows of a literal usually leave a small segment no block.
 	leadingRows = 4
 	// preloadedBytes are all of a short list, and the skips of a longer one.
@@ -39,7 +41,16 @@ const (
 )
 
 // leads are what a search for a query reads first in any segment.
-type leads struct{ slots, rows []uint32 }
+type leads struct {
+	slots []lead
+	rows  []uint32
+}
+
+type lead struct {
+	slot uint32
+	// isFirst marks the one that its conjunction samples, whatever the others hold.
+	isFirst bool
+}
 
 // leadsIn returns them for text, or for an index of lines.
 func (q *Query) leadsIn(ofLines bool) *leads {
@@ -50,7 +61,7 @@ func (q *Query) leadsIn(ofLines bool) *leads {
 	if own := known.Load(); own != nil {
 		return own
 	}
-	own := &leads{slots: make([]uint32, 0, mostLeads), rows: make([]uint32, 0, mostLeads)}
+	own := &leads{slots: make([]lead, 0, mostLeads), rows: make([]uint32, 0, mostLeads)}
 	own.add(q.root, sharesOf(ofLines))
 	known.Store(own)
 	return own
@@ -76,7 +87,9 @@ func (l *leads) add(c *clause, shares string) {
 		}
 	}
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(shares[a], shares[b]), cmp.Compare(a, b)) })
-	l.slots = append(l.slots, slots[:min(len(slots), leadsOfConjunction)]...)
+	for i, slot := range slots[:min(len(slots), leadsOfConjunction)] {
+		l.slots = append(l.slots, lead{slot, i == 0})
+	}
 	l.rows = append(l.rows, rows[:min(len(rows), leadingRows)]...)
 }
 
@@ -90,9 +103,9 @@ func (sc *Scratch) Expect(s *Segment, q *Query) {
 		s.prefetchRows(first.rows)
 		return
 	}
-	for _, slot := range first.slots {
-		prefetch.Value(&s.buckets[slot>>s.bucketShift*4])
-		sc.ahead = append(sc.ahead, expectedList{in: s.stored, slot: slot})
+	for _, list := range first.slots {
+		prefetch.Value(&s.buckets[list.slot>>s.bucketShift*4])
+		sc.ahead = append(sc.ahead, expectedList{in: s.stored, lead: list})
 	}
 }
 
@@ -107,8 +120,8 @@ func (s *Segment) prefetchRows(rows []uint32) {
 	}
 }
 
-// Preload brings the lists that are expected into the processor's cache, as far as they are in memory.
-func (sc *Scratch) Preload() {
+// Preload brings the lists that are expected into the processor's cache. With fromDisk, it starts to read those that aren't in memory.
+func (sc *Scratch) Preload(fromDisk bool) {
 	for _, list := range sc.ahead {
 		s := Segment{stored: list.in}
 		prefetch.Slice(s.bucketEntry(list.slot >> s.bucketShift))
@@ -117,16 +130,34 @@ func (sc *Scratch) Preload() {
 		list := &sc.ahead[i]
 		s := Segment{stored: list.in}
 		place, _ := s.placeOf(list.slot)
-		list.at, list.size = s.listsAt+place.at, min(postings.Size(place.count, s.blocks), preloadedBytes)
+		list.at, list.size = s.listsAt+place.at, postings.Size(place.count, s.blocks)
 		if s.file != nil {
 			s.file.PreloadPlace(int64(list.at))
 		}
 	}
 	for _, list := range sc.ahead {
-		list.in.preload(list.at, list.size)
+		list.in.preload(list.at, min(list.size, preloadedBytes))
+	}
+	if fromDisk {
+		sc.ahead.readMissing()
 	}
 	clear(sc.ahead)
 	sc.ahead = sc.ahead[:0]
+}
+
+// readMissing leaves the first to the search itself, which needs it at once.
+func (lists lookahead) readMissing() {
+	missing := 0
+	for _, list := range lists {
+		file := list.in.file
+		if !list.isFirst || file == nil || file.Has(span(list.at, list.at+1)) {
+			continue
+		}
+		missing++
+		if missing > 1 {
+			file.Prefetch(span(list.at, list.at+uint64(list.size)))
+		}
+	}
 }
 
 // preload asks the processor for some bytes of the segment, if they are in memory.
