@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"time"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -18,4 +19,42 @@ func SearchSlowDisk(ctx context.Context, shard Replica, req *wire.SearchRequest,
 		return s.err
 	})
 	return s.resp.Hits, readAhead, err
+}
+
+// Stages are the names of what TimeStages times, in order.
+var Stages = [...]string{"candidates", "bounds", "verifying", "ranking", "lines"}
+
+// TimeStages takes each candidate through all stages, and adds up how long each took. It returns how many were hits.
+func TimeStages(ctx context.Context, shard Replica, req *wire.SearchRequest, run Run, took *[len(Stages)]time.Duration) (hits int, err error) {
+	_, err = serve(ctx, []Replica{shard}, req.View, run, func(j *job) error {
+		j.describer.room = roomFor(0)
+		began := time.Now()
+		end := func(stage int) {
+			took[stage] += time.Since(began)
+			began = time.Now()
+		}
+		j.eachByID(j.shards, func() (stop bool) {
+			end(0)
+			hit, ok := j.ranker.bestCandidate()
+			if !ok {
+				return false
+			}
+			j.ranker.rankFrom(0, hit, false)
+			end(1)
+			j.auditor.audit(noLimit)
+			hit, ok = j.ranker.bestHit(true)
+			end(2)
+			if !ok {
+				return false
+			}
+			j.ranker.rankFrom(0, hit, true)
+			end(3)
+			j.describer.describe(nil, req.Detail)
+			end(4)
+			hits++
+			return false
+		})
+		return j.err
+	})
+	return hits, err
 }

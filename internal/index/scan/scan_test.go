@@ -21,7 +21,7 @@ import (
 )
 
 // newShard returns a shard at epoch 1 whose nth repository has so many files, and the reader list n.
-func newShard(t *testing.T, text string, files ...int) *shard.Shard {
+func newShard(t testing.TB, text string, files ...int) *shard.Shard {
 	table, update := access.NewTable(), &wire.Update{Epoch: 1}
 	s, err := shard.Open(t.TempDir(), table)
 	require.NoError(t, err)
