@@ -174,19 +174,20 @@ func (s *search) consider(e entry) bool {
 }
 
 // judge returns the file's rank, or ranks if it is no hit. It is not ok if the file must wait for its audit.
-func (s *search) judge(Rank, bounds) (own Rank, ok bool) {
+func (s *search) judge(at Rank, b bounds) (own Rank, ok bool) {
+	if at != b.due || b.mayBeEarlier {
+		own = s.exactRank()
+		if at > b.due || own < b.due {
+			return own, true
+		}
+		if at < b.due {
+			return 0, false
+		}
+		s.file.forgetContent()
+	}
 	before := s.charged()
-	s.uncharged.charges, s.uncharged.limit = true, noLimit
-	if s.budget != 0 && s.req.FurtherUs == 0 {
-		s.uncharged.limit = before + s.budget
-	}
-	if s.budgetIsUsed() {
-		s.uncharged.limit = before
-	}
-	s.file.probe()
-	s.audits.expected += s.auditor.expectedWork()
+	s.audit()
 	own = s.exactRank()
-	s.uncharged.charges = false
 	if own == ranks && s.charged() > before {
 		s.chargeCandidate()
 	}
