@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
@@ -21,13 +23,19 @@ const catchUpWait = 200 * time.Millisecond
 // ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
 func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
-	asked := time.Now()
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
-			if r := h.provedReplica(); r != nil && r.isOpenTo(ctx) && r.reach(ctx, epoch, asked) && h.feed.table.Has(epoch, hash) {
+			if r := h.provedReplica(); r != nil {
+				prefetch.Value(r.engine)
 				replicas = append(replicas, r)
 			}
 		}
+	}
+	asked := time.Now()
+	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isOpenTo(ctx) || !r.reach(ctx, epoch, asked) })
+	// They have one table, which is never behind any of them.
+	if len(replicas) > 0 && !replicas[0].feed.table.Has(epoch, hash) {
+		return nil
 	}
 	return replicas
 }

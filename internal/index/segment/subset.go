@@ -58,9 +58,10 @@ func (s *Subset) copyPage(index uint32) (page *subsetPage) {
 	} else if sharesTable {
 		s.pages = s.scratch.pageTables.Clone(s.pages)
 	}
-	if shared := s.origin[index]; shared != emptyPage {
-		*page = *shared
-	}
+	// A small part uses only the first words, and the rest would come from memory.
+	shared := s.origin[index]
+	page.used = shared.used
+	copy(page.words[:], shared.words[:bits.Len64(shared.used)])
 	s.pages[index] = page
 	return page
 }
