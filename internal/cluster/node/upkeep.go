@@ -20,6 +20,8 @@ import (
 const (
 	// saveEvery bounds what a restart must replay to about what its feeder still holds.
 	saveEvery = 30 * time.Second
+	// A replica that has gained nothing but a later epoch is saved only after idleEntries, which its feeder holds, or half a turn.
+	idleEntries = 256
 	// noteEvery is about the time in which searches at the peak read a cache's worth of pages.
 	noteEvery = 5 * time.Minute
 	// exitSave is how long a process that is stopping spends on saving.
@@ -63,12 +65,13 @@ func (r *replica) keep() {
 	nextTurn := time.Now().Add(every/2 + rand.N(every))
 	var watch uploadWatch
 	var delay postponement
+	var last saveMark
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
-		r.attempt("save", func() error { return r.save(r.ctx) })
+		r.attempt("save", func() error { return r.saveIfDue(&last, now) })
 		turnHasCome := now.After(nextTurn)
 		if turnHasCome {
 			nextTurn = now.Add(r.checkpointEvery())
@@ -180,6 +183,29 @@ func (r *replica) uploaderIsStuck(watch *uploadWatch) bool {
 		patience += int(mostWaitedTurns * r.feed.CheckpointEvery / r.checkpointEvery())
 	}
 	return err == nil && watch.stuck(kept.List, patience)
+}
+
+// saveMark is when keep last saved a replica.
+type saveMark struct {
+	at    time.Time
+	epoch uint64
+}
+
+// isRecent reports whether a replica whose parts are saved may go without another save. It is never so for a short turn.
+func (m saveMark) isRecent(now time.Time, epoch uint64, turn time.Duration) bool {
+	return epoch < m.epoch+idleEntries && now.Add(saveEvery).Before(m.at.Add(turn/2))
+}
+
+func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
+	epoch := r.applied.Load()
+	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.SavedParts() {
+		return nil
+	}
+	if err := r.save(r.ctx); err != nil {
+		return err
+	}
+	*last = saveMark{now, epoch}
+	return nil
 }
 
 func (r *replica) save(ctx context.Context) error {

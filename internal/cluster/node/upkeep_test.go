@@ -42,3 +42,13 @@ func TestACheckpointKeepsItsPlaceInTheQueueUntilItHasBegun(t *testing.T) {
 	delay.note(began.Add(4*time.Minute), nil)
 	require.Zero(t, delay)
 }
+
+func TestAnIdleReplicaIsSavedWithinHalfATurnAndWhileItsFeederHoldsTheRest(t *testing.T) {
+	const turn = 5 * time.Minute
+	last := saveMark{time.Now(), 1000}
+	require.True(t, last.isRecent(last.at.Add(saveEvery), 1060, turn))
+	require.False(t, last.isRecent(last.at.Add(saveEvery), 1000+idleEntries, turn))
+	require.False(t, last.isRecent(last.at.Add(turn/2-saveEvery), 1060, turn), "the next look would be too late")
+	require.False(t, last.isRecent(last.at, 1000, 2*saveEvery))
+	require.False(t, saveMark{}.isRecent(time.Now(), 0, turn))
+}

@@ -30,6 +30,8 @@ func newManifestFile(number uint64, path disk.Path, data []byte, v *version) *ma
 	return &manifestFile{number, path, data, append(filesOf(v), own)}
 }
 
+func (m *manifestFile) parts() fileSet { return m.files[:len(m.files)-1] }
+
 // Save makes the current state durable. Staged ops aren't part of it.
 func (s *Shard) Save(ctx context.Context) (saved *Saved, err error) {
 	err = s.call(ctx, func(ctx context.Context) error {
@@ -55,6 +57,18 @@ func (s *Shard) Save(ctx context.Context) (saved *Saved, err error) {
 		return nil
 	})
 	return saved, err
+}
+
+// SavedParts reports whether the last Save, or Open, had just the segments and runs that the shard has now.
+func (s *Shard) SavedParts() bool {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	snap, err := s.snapshot()
+	if err != nil {
+		return false
+	}
+	defer snap.Release()
+	return slices.Equal(filesOf(snap.version), s.lastSave.parts())
 }
 
 // cut describes the current state, and holds its files.
@@ -93,8 +107,7 @@ func (s *Shard) store(ctx context.Context, snap snapshot, m *manifestFile) error
 			return err
 		}
 	}
-	parts := m.files[:len(m.files)-1]
-	if slices.ContainsFunc(parts, func(p *storedFiles) bool { return !slices.Contains(s.lastSave.files, p) }) {
+	if slices.ContainsFunc(m.parts(), func(p *storedFiles) bool { return !slices.Contains(s.lastSave.files, p) }) {
 		if err := s.dir.Disk.SyncDir(s.dir.Name); err != nil {
 			return err
 		}

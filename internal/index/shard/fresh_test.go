@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestATrickleLeavesASmallShardOneSegmentAndOneRunAndWritesNoFile(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, numbered(100, "filler\n"))
+	w.settle(s)
+	require.NoError(t, s.saveNow())
+	files := listDir(t, s.dir.Name)
+	for i := range 20 {
+		w.clock.Add(int64(minWait + time.Second))
+		require.NoError(t, maintainNow(t.Context(), s))
+		require.Len(t, w.find("alpha", admin), i)
+		require.Equal(t, 1, s.Stats().Runs)
+		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
+		require.Equal(t, 1, s.Stats().Segments, "staging has merged it")
+	}
+	require.Equal(t, files, listDir(t, s.dir.Name))
+
+	w.clock.Add(int64(idleAfter))
+	require.NoError(t, maintainNow(t.Context(), s))
+	for p := range s.current.parts() {
+		require.True(t, p.onDisk)
+	}
+}
+
+func TestAShardKnowsWhetherItsPartsAreSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	require.True(t, s.SavedParts())
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	require.False(t, s.SavedParts())
+	require.NoError(t, s.saveNow())
+	w.apply(&wire.Update{})
+	require.True(t, s.SavedParts(), "an entry that brings it nothing")
+	w.settle(s)
+	require.False(t, s.SavedParts(), "a merge")
+	require.True(t, w.open(w.checkpoint(s)).SavedParts())
+}
