@@ -83,6 +83,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed. **Partly superseded by [owners-of-ranges](owners-of-ranges.md)** |
 | [width-benchmark](width-benchmark.md) | How one machine collapses as 1,000 processes did |
 | [owners-of-ranges](owners-of-ranges.md) | How gateways share a wide search's packets, and what each step gained |
+| [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |

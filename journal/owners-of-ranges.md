@@ -62,7 +62,17 @@ A lone gateway has no owners, and gains from the rest. With 125 real processes a
 
 A small cluster uses none of this but the cheaper calls. With 48 shards in 4 processes, searches alone took the same time before and after, in five pairs of runs. With writes the new build was slower in four of those pairs: at the whole peak
 on 32 cores, 11 ms against 9 at p50, and 65 against 50 at p99. Its shards used 5 to 10% more CPU in those four. All but one pair had different pushes.
-Two more pairs with the same traffic, on six cores of a busy machine, went one each way: p99 was 80 ms against 60, and 45 against 56. We found no cause, and **it isn't settled** without runs on an idle machine.
+Two more pairs with the same traffic, on six cores of a busy machine, went one each way: p99 was 80 ms against 60, and 45 against 56. We found no cause.
+
+**Later runs on an idle machine show no difference.** Both builds ran at once, each on 16 cores with half of the peak and the same traffic, and then changed cores. There were three seeds, and so six pairs, with `--repos 1500 --duration 8s`.
+
+| With writes | 68add370 | d113a76a |
+|---|---|---|
+| p50, ms | 7.7, 6.2, 6.1, 6.0, 5.9, 5.9 | 7.8, 6.1, 6.2, 5.9, 5.8, 5.8 |
+| p99, ms | 43, 31, 20, 20, 21, 19 | 50, 32, 20, 19, 23, 20 |
+| Shards' cores | 8.0, 7.0, 6.8, 6.9, 6.6, 6.4 | 8.2, 6.8, 6.9, 6.8, 6.3, 6.3 |
+
+One build's p99 differs twofold between seeds, which is more than the earlier pairs did.
 
 ## What failed, and wrong guesses
 
@@ -71,7 +81,9 @@ Two more pairs with the same traffic, on six cores of a busy machine, went one e
   Now any whole answer ends a bypass for failure, and only the quarter for slowness remains.
 - **Lateness by the median part has a hole.** If most ranges hold a dead pair, no median comes in time, and the first search said `budget` where direct calls said `shards_missing`. The test that compares the two under every pair of faults found it. A brief part is now late after 200 ms in any case.
 
-## What limits it now
+## What limited it then
+
+[The next page](waits-of-a-wide-search.md) goes on from here.
 
 Every wide search waits for the slowest of all owners, and each of those is about 60% busy on two cores, with pushes and collections of garbage beside its parts. The median call takes 6 ms, and the median round 42.
 A gateway's CPU is now 30% sockets and TLS, 15% the calls' own work, and a fifth pushes and feeding. It allocates 120 MB a second, so it collects about once a second.

@@ -57,3 +57,7 @@ In the model, the late page is now refused at no speed from a 6th to a 100th, no
 A whole sample also makes the trial needless for an estimate of eight times the limit, so the overtime beside a silent shard went.
 
 The price is that a hopeless search with a small `limit`, or on a machine that hardly runs, ends with `budget` more often. `TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` stays marked: by the argument above, it can't pass within the timeout.
+In that test the two shards can do 16 ms of counted work in time. A sample that finds the late page 19 times in 20 takes 20 ms, so even spending all of the time on it would refuse that page once in ten.
+
+**On real busy cores** (b5f239db; three cores, four shards, ten tries at each load), a page whose 55 hits rank after 20 costly files, of 4,075, was never refused. It ended with `budget` each time, since the machine was busy besides.
+The same regex with no match was refused 10, 10, 9 and 2 times, with 0, 3, 6 and 12 busy loops on each core. With 100 costly files first, the page is past a third of the limit, and was refused even with no loops.
