@@ -61,6 +61,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [steady-state](steady-state.md) | Short entries in the catalog, a log floor that moves, and fewer objects through many gateways |
 | [pacing-upkeep](pacing-upkeep.md) | How checkpoints and deletes yield to pushes, and why the log has no bound |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
+| [cost-of-indexing](cost-of-indexing.md) | Where indexing's time goes, what made it quicker, and what didn't |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
@@ -113,6 +114,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [packers](packers.md) | Why a few gateways store all small pushes, and what an import costs each role |
 | [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why that isn't enough |
 | [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
+| [refiling](refiling.md) | Why a huge repository's change of access is still one step, and how that got short |
+| [room-for-files](room-for-files.md) | How tiny files are kept from filling a shard process's memory |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |

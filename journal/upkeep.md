@@ -24,6 +24,18 @@ These were values of two variables in one uncommitted test, so no commit has the
 those that small parts already use. **Its price is segments, and each costs every search a lookup.** I didn't measure that. If it matters more than uploads, 3× gives
 three fewer for 8% more.
 
+It did matter more, once searches were cheap. A fixed ratio is a poor rule, since it treats a merge that ends one segment like one that ends seven. These are for 60 shards, and the first two for 8:
+
+| Large segments are merged when the smaller ones reach | Dead | Uploads ÷ pushed | Store ÷ unique | Segments | Runs |
+|---|---|---|---|---|---|
+| 3× | 0.5 | 5.2 | | 8.2 | 2.7 |
+| 30× ÷ the square of their number | 0.5 | 6.1 | | 6.2 | 2.7 |
+| 7×, and large runs aren't merged for being quiet | 0.5 | 4.1 | 1.41 | 11.5 | 3.2 |
+| **12× ÷ their number, and the same for runs** | **0.45** | **4.9** | **1.32** | **7.2** | **3.1** |
+
+The model's shards count as quiet between its steps of two minutes, and a real one at the peak never does. So the old policy really uploaded about 4.1 times, and the four segments cost a sixth more.
+The new rule waits until a segment is an hour old, or a load would pay for it with a further level of merges. I didn't time searches on either layout.
+
 - **Lockstep was worse than I guessed.** Shards are fair samples, so they reach every threshold together. With thresholds spread by ±25% for
   segments alone, the store still peaked at 1.6 times, and the worst hour uploaded 12 times the mean. Content is known to be dead only when the runs are
   swept, and those were still in step; a large merge also copied all that was dead but not yet known to be. With ±40% for runs too, and the runs swept

@@ -1,6 +1,6 @@
 # Stored paths add up in a shard process's memory
 
-This is mended for the length of paths, and open for the number of files.
+This page mended the length of paths. The number of files [has a limit now](../room-for-files.md), and the rest is as it was written before that.
 
 **How it showed.** Found by [the run of the worst inputs](../floods-and-worst-inputs.md). Fifty repositories, each at the limit of 64 MiB of very long paths, were pushed with one content. The gateway took 44, and both replicas of that content's shard died at a cap of 1.5 GB.
 
@@ -48,6 +48,6 @@ So one restart undid it. By reading, it has a worse fault too: a waiting push th
 
 So a bound has to refuse a push before it is acknowledged. The catalog would have to count each shard's files, also those of pushes in flight, and know what each process can hold. One pusher could then have everyone's pushes refused, unless owners had quotas. That wasn't built.
 
-**Tests.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp`, `TestLongPathsStayOutOfARunsTables`, `TestABadLongPathIsDamage`, and a quarter of the shard's random histories. `TestTheFilesOfManyRepositoriesDoNotAddUpInMemory` is expected to fail.
+**Tests.** `TestTheLongPathsOfManyRepositoriesDoNotAddUp`, `TestLongPathsStayOutOfARunsTables`, `TestABadLongPathIsDamage`, and a quarter of the shard's random histories.
 The first waits until each shard process holds less than its 384 MiB of paths. With a cache of 128 MiB, a sound one stayed at 317 to 381 MiB for three minutes, so the test could have failed by chance.
 It now has a cache of 16 MiB: a sound process held 203 to 260 MiB in three runs, and one built to keep all paths in memory never came under 384.

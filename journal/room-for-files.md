@@ -1,0 +1,28 @@
+# A limit on the files that a shard process holds
+
+## The problem
+
+Each file has rows in a shard process's memory, and nothing limited their number: [two earlier trials](bugs/stored-paths-add-up-in-memory.md) showed that only a refusal before the acknowledgement can.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What is limited? | The bytes of each process's tables, to 40% of its memory. A merge of runs needs as much again | A number of files, which would tell nothing of others' content. A full shard needs one for every 500 bytes of memory, and the worst file takes about 500, so it would protect nothing. Free memory: on a shared machine, refusals would come and go with other programs |
+| Who refuses? | The leader, which hears every process and takes every push | The gateway, from a figure that it read earlier. Ten pushes at once would each see the same room |
+| Pushes that no report has yet? | Each is promised its worst case, until 5 s after it is published | Its growth in the log. That would outlive a leader, but it changes the fold |
+| Which pushes? | Those that add a file and touch a full process | All, while any is full. One small machine would stop the cluster. Deleting and healing are always taken |
+
+A push is priced from its own lines: every file as new and private. `TestTablesGrowByNoMoreThanAPushIsCharged` holds the prices to the real tables.
+
+## Private code
+
+The room that is left does depend on content: a blob that the shard has already takes about 80 bytes less. With an exact limit, someone could push up to it and then try a guess at a private file.
+So each process lowers its limit by a secret amount of up to 2%, anew each minute. That is 30 MB on a full replica. A refusal gives no figure. It does tell that the cluster is full, as any such limit must.
+
+## What remains
+
+- A new leader doesn't know the promises of the last. Pushes that are pending just then can take the room twice.
+- A large push counts twice for some seconds, once as promised and once as reported. Near the limit, others then get `unavailable` and try again.
+- Owners have no quotas, so one pusher can use up everyone's room. The alert is the defence.
+- Processes that are started one by one each assume that the machine's memory is theirs, unless they are given `--table-mib`.
