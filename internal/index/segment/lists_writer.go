@@ -75,7 +75,8 @@ func (w *listsWriter) mergeBefore(slot uint32) {
 // mergeNext writes the list of nextMerged, with some more blocks.
 func (w *listsWriter) mergeNext(fresh []uint32) {
 	slot, next := w.nextMerged, uint32(grams.Slots)
-	blocks := append(w.joined[:0], fresh...)
+	blocks := w.joined[:0]
+	blocks = append(blocks, fresh...)
 	for _, source := range w.sources {
 		if source.slot == slot {
 			w.pacer.Did(perList + time.Duration(source.count)*perPosting)

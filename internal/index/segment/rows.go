@@ -54,7 +54,7 @@ func (s *Segment) slotsOf(block uint32) grams.Set {
 		return *known
 	}
 	space := newBlockSpace()
-	defer space.release()
+	defer space.releaseSpace()
 	space.definitions = space.definitions[:0]
 	space.text = s.AppendDefining(space.text[:0], block, &space.definitions)
 	set := grams.NewSet(space.findAll(space.text, space.definitions, 0))

@@ -28,7 +28,7 @@ func newBlockSpace() *blockSpace {
 	return space
 }
 
-func (b *blockSpace) release() {
+func (b *blockSpace) releaseSpace() {
 	b.extractor.Release()
 	b.extractor = nil
 	if cap(b.folded) <= keptBlockSpace && cap(b.slots) <= keptBlockSpace {

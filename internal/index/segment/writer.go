@@ -222,7 +222,7 @@ func (w *Writer) Abort() {
 	w.out.discard()
 	w.signer.release()
 	if w.blockSpace != nil {
-		w.blockSpace.release()
+		w.releaseSpace()
 		w.blockSpace = nil
 	}
 	if w.indexer != nil {

@@ -13,7 +13,7 @@ import (
 func (s *Shard) segmentsSearched(t *testing.T) int {
 	snap, err := s.Snapshot(nil)
 	require.NoError(t, err)
-	defer snap.Holder.Release()
+	defer snap.Release()
 	return len(snap.Contents)
 }
 

@@ -180,7 +180,7 @@ func newVersion(contents []content, runs []run) *version {
 	}
 	for _, c := range contents {
 		v.stats.Blobs += uint64(c.Len())
-		v.stats.TableBytes += c.Segment.TableBytes()
+		v.stats.TableBytes += c.TableBytes()
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if !c.onDisk {
 			v.unwritten += c.Size()
@@ -191,7 +191,7 @@ func newVersion(contents []content, runs []run) *version {
 		}
 	}
 	for _, r := range runs {
-		v.stats.TableBytes += r.Run.TableBytes()
+		v.stats.TableBytes += r.TableBytes()
 	}
 	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v

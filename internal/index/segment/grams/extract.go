@@ -63,8 +63,9 @@ func (e *Extractor) Slots(text []byte, more []uint32) []uint32 {
 		e.trigrams[slot%Trigrams] &^= seen
 	}
 	e.forget(found)
-	e.foundTrigrams, e.found = trigrams, append(found, trigrams...)
-	return e.found
+	found = append(found, trigrams...)
+	e.foundTrigrams, e.found = trigrams, found
+	return found
 }
 
 func (e *Extractor) appendUnseen(dst, slots []uint32) []uint32 {
