@@ -71,7 +71,7 @@ func BenchmarkSignIn(b *testing.B) {
 	spur := func(args ...string) *exec.Cmd {
 		command := exec.CommandContext(b.Context(), harness.Binary(b), args...)
 		// With no PATH it finds no browser to open.
-		command.Env = append(m.Env, "HOME="+m.Dir)
+		command.Env = append([]string{"HOME=" + m.Dir}, m.Env...)
 		return command
 	}
 	inTurn(b, map[string]func(){
