@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -29,15 +30,67 @@ func useNewestFormat(h *history) {
 	h.publish(h.push("five/r", "c1", 0))
 	h.write(&wire.Batch{}, setOrigin("five/r", everyDetail))
 	h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "five", Failing: []*wire.SyncFailure{{Name: "five/r", Error: "down"}}}, "five/r"))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: "five"}}})
+	own := &wire.AddToken{Hash: []byte("own"), User: "five", ExpiresMs: 1 << 50, Label: "script", OwnLimit: 10}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddToken{AddToken: own}})
+	first := &wire.Accept{Name: "five/new", Commit: &wire.Commit{Id: "n1"}, Settings: &wire.SetRepo{Public: new(true)}}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: first}})
+	h.write(&wire.Batch{}, beginPass())
+	h.write(&wire.Batch{}, finishPass(h.Meta().Permissions.Newest.Number))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{}}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SetSpeeds{SetSpeeds: &wire.SetSpeeds{ByMachine: map[string]float32{"five": 2}}}})
+	h.write(&wire.Batch{Resigns: true}, &wire.Command{Kind: &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: Format}}})
+}
+
+// splitOneShard takes a new cluster through a whole split. The other fixtures' cluster is damaged, and so can't split.
+func splitOneShard(h *history) {
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}})
+	h.write(&wire.Batch{Nodes: []*wire.Node{{Name: "n", Machine: "m", Zone: "z", Cores: 4}}}, setPublic("o/r"))
+	h.write(&wire.Batch{Placements: []*wire.Placement{{Shard: 0, Nodes: []string{"n"}}}})
+	h.publish(h.push("o/r", "c1", 0))
+	h.commit(0, h.newFile("whole", 1))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SetShape{SetShape: &wire.SetShape{Shards: 2}}})
+	h.write(&wire.Batch{Splits: &wire.Splits{Begun: 1}})
+	h.publish(h.push("o/r", "c2", 0))
+	h.write(&wire.Batch{Splits: &wire.Splits{Begun: 1, Switched: 1}})
+	for _, half := range []uint32{1, 2, 1, 2} {
+		h.commit(half, h.newFile("half", 1))
+	}
+	h.write(&wire.Batch{Splits: &wire.Splits{Begun: 1, Switched: 1, Retired: 1}})
+	require.EqualValues(h.t, 1, h.Meta().Cluster.Splits.Retired)
+	h.publish(h.push("o/r", "c3", 2))
+}
+
+// Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.
+func TestTheFixturesHaveEveryKindOfCommand(t *testing.T) {
+	kinds := new(wire.Command).ProtoReflect().Descriptor().Oneofs().ByName("kind")
+	absent := map[protoreflect.Name]bool{}
+	for i := range kinds.Fields().Len() {
+		absent[kinds.Fields().Get(i).Name()] = true
+	}
+	for _, payload := range readPayloads(t, fixtures[len(fixtures)-1]) {
+		batch := &wire.Batch{}
+		require.NoError(t, batch.UnmarshalVT(payload))
+		for _, cmd := range batch.Commands {
+			delete(absent, cmd.ProtoReflect().WhichOneof(kinds).Name())
+		}
+	}
+	require.Empty(t, absent, "add these to useNewestFormat, and write the fixture again")
 }
 
 func TestWriteFixture(t *testing.T) {
 	if !*writeFixture {
 		t.Skip("-write-fixture isn't given")
 	}
-	fixture := fixtures[Format-1]
 	h := replayFixture(t, fixtures[Format-2])
 	useNewestFormat(h)
+	h.storeAs(t, fixtures[Format-1])
+	h = openAt(t, t.TempDir())
+	splitOneShard(h)
+	h.storeAs(t, splitFixture)
+}
+
+func (h *history) storeAs(t *testing.T, fixture string) {
 	require.NoError(t, os.RemoveAll(fixture))
 	require.NoError(t, os.MkdirAll(filepath.Join(fixture, "objects"), 0o755))
 

@@ -24,6 +24,9 @@ import (
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
 var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4", "testdata/format5"}
 
+// splitFixture is a log of format 5 alone.
+const splitFixture = "testdata/format5-split"
+
 // eachOpening runs a test on a fixture's log and on its checkpoint, after an entry of today's format.
 func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {
 	t.Run(filepath.Base(fixture)+"/log", func(t *testing.T) { test(t, replayFixture(t, fixture).upgraded()) })
@@ -157,7 +160,7 @@ func (h *history) dump() (lines []string) {
 
 // A catalog that restores and one that replays must go on to judge every command alike.
 func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
-	for _, fixture := range fixtures {
+	for _, fixture := range slices.Concat(fixtures, []string{splitFixture}) {
 		require.Equal(t, restoreFixture(t, fixture).dump(), replayFixture(t, fixture).dump(), fixture)
 	}
 }
