@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/spur-search/spur/internal/base/release"
 )
 
 // A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
@@ -51,8 +53,11 @@ func loadRecords(dir, sourceID string) ([]*record, error) {
 		}
 		r := &record{path: strings.TrimSuffix(path, recordSuffix)}
 		r.state, err = decodeState(text, sourceID)
+		if errors.Is(err, release.ErrTooNew) {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("%s is damaged, or from a newer spur; remove it to go on without it", path)
+			return nil, fmt.Errorf("%s is damaged; remove it to go on without it", path)
 		}
 		records = append(records, r)
 	}

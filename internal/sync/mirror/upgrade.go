@@ -10,13 +10,18 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // decodeState reads a record of any format that is JSON. sourceID is that of the source whose folder it is in.
 func decodeState(text []byte, sourceID string) (s state, err error) {
 	var old oldState
-	if err := json.Unmarshal(text, &old); err != nil {
+	err = json.Unmarshal(text, &old)
+	if old.Format > recordFormat {
+		return s, release.TooNew("the record", old.Format, recordFormat)
+	}
+	if err != nil {
 		return s, err
 	}
 	switch old.Format {
