@@ -29,15 +29,28 @@ Each time a catalog of the next release stops before the finish, its rows are co
 
 ## Leaving gracefully
 
-Three things made a stop cost more than it had to.
+Three things made a stop cost more than it had to. The times are those of the timers involved, and their gains weren't measured apart.
 
 | What | Was | Now |
 |---|---|---|
-| The catalog's leader stops | Writes waited 1.5 s for an election | Its last entry resigns, and another leads within 100 ms |
+| The catalog's leader stops | Writes waited 1.5 s for an election | Its last entry resigns, and another stands at its next look, within 100 ms |
 | A catalog's etcd member stops | Its watch fell silent, and was dropped after 50 to 450 ms, while searches waited for entries | A failed watch is dropped at once |
 | A gateway stops | Its feeds stayed open for 500 ms with nothing behind them | They close at once, and shard processes turn to another gateway |
 
 A gateway's clients need its load balancer to turn away first, which is what `--stop-notice` is for.
+
+## Coming back
+
+Three machines each had one core and one process of every role, behind a balancer that checks `/readyz`. `spur-lab load` sent 100 searches, 10 pushes and 2 changes of access a second to 200 generated repositories in 6 shards, with a folder as the store. 20 calm seconds alternated with a restart of all three machines in about 19 s. The load shared those cores, and the host was busy with other work, so the calm p99 itself ranged from 18 to 56 ms.
+
+No request failed and no answer lacked a shard, in any run. Pushes were searchable within a second. The stops hardly showed. The slow searches came about half a second after a machine had started, when its replicas were open and still replaying, and the first requests waited up to 200 ms for each. A replica that hasn't reached the head that it was opened at now declines at once.
+
+| Search p99 in ms, calm and then while rolling | | | | |
+|---|---|---|---|---|
+| Requests wait for a replica that replays | 42, 82 | 41, 85 | 41, 69 | 49, 100 |
+| It declines | 49, 35 | 32, 47 | 33, 75 | 40, 68 |
+
+So the goal of twice the calm p99 was met in three rolls of four, and missed once at 2.3 times. An earlier pair, with the load at the servers' own priority, showed no difference between the two. What is left is probably that one core starts four processes while its replicas begin to answer. Going back costs more, since each replica restores and replays: 54 ms against 23, measured once, before that change. None of this has been run on separate machines or full shards.
 
 ## Not built
 

@@ -42,7 +42,11 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 
 // reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
 func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time) bool {
-	if r.applied.Load() < epoch {
+	if applied := r.applied.Load(); applied < epoch {
+		// It is still replaying what it missed before it was opened, so its twin is quicker.
+		if applied < r.firstHead {
+			return false
+		}
 		r.behindSince.CompareAndSwap(nil, new(asked))
 		since := r.behindSince.Load()
 		if since == nil {

@@ -102,3 +102,20 @@ func TestAScanThatTheHorizonOvertakesGivesNothing(t *testing.T) {
 	require.Empty(t, resp.Answered)
 	require.Empty(t, resp.Hits)
 }
+
+func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t.Context(), newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()), 0), "cluster", 0)
+		engine, err := shard.Open(h.dir, h.feed.table)
+		require.NoError(t, err)
+		defer engine.Close()
+		const head = 1
+		r := newReplica(h, engine, head)
+		for _, wait := range []time.Duration{0, catchUpWait} {
+			began := time.Now()
+			require.False(t, r.reach(t.Context(), head+1, began))
+			require.Equal(t, wait, time.Since(began))
+			advance(t, r)
+		}
+	})
+}
