@@ -4,6 +4,7 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -85,6 +86,25 @@ func TestSpurUpMovesWithoutCopyingAStoreThatMachinesCanReach(t *testing.T) {
 	succeed(t, "move", "--data", l.Dir)
 	s.start()
 	l.requireArrived(t, s.admin)
+}
+
+func TestSpurUpMovesToABucket(t *testing.T) {
+	t.Parallel()
+	l, server, workshop := newLeaving(t), harness.NewS3(t), harness.NewWorkshop(t)
+	bucket := server.NewBucket()
+	workshop.Env = server.Env
+	move := workshop.Spawn("move", "move", "--data", l.Dir, "--to", bucket, "--to-s3-endpoints", server.Endpoints)
+	harness.Eventually(t, "the move to end", func(context.Context) error {
+		if move.Alive() {
+			return errors.New(move.Output())
+		}
+		return nil
+	})
+	require.Contains(t, move.Output(), fmt.Sprintf("--store '%s' --s3-endpoints '%s' --shards 3", bucket, server.Endpoints))
+	arrived := harness.NewCluster(t)
+	arrived.Env = server.Env
+	arrived.Start("--store", bucket, "--s3-endpoints", server.Endpoints, "--shards", "3", "--nodes", "1")
+	l.requireArrived(t, arrived.Admin)
 }
 
 func TestAMoveRefusesAStoreThatLacksARevocation(t *testing.T) {

@@ -28,14 +28,21 @@ import (
 type place struct {
 	pool *rpc.Pool
 	addr string
+	// stock has its clients treat it as an existing etcd, which has no witnesses.
+	stock bool
 }
 
 func newPlace(t *testing.T) place {
 	pool, addr := startEtcd(t)
-	return place{pool, addr}
+	return place{pool: pool, addr: addr}
 }
 
-func (p place) client() *log.Etcd { return log.NewWitnessedEtcd(p.pool, []string{p.addr}) }
+func (p place) client() *log.Etcd {
+	if p.stock {
+		return log.NewEtcd(p.pool, []string{p.addr})
+	}
+	return log.NewWitnessedEtcd(p.pool, []string{p.addr})
+}
 
 func (p place) empty(t *testing.T) {
 	_, err := pb.NewKVClient(p.pool.Conn(p.addr)).DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("/spur/"), RangeEnd: []byte("/spur0")})
@@ -312,7 +319,17 @@ func TestTheLogIsFoundWithoutTheOldEtcd(t *testing.T) {
 
 func TestWritersReadersAndMoversMayRace(t *testing.T) {
 	t.Parallel()
-	from, to := newPlace(t), newPlace(t)
+	for name, stock := range map[string][2]bool{"witnessed": {}, "from a stock etcd": {true, false}, "to a stock etcd": {false, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			from, to := newPlace(t), newPlace(t)
+			from.stock, to.stock = stock[0], stock[1]
+			raceMove(t, from, to)
+		})
+	}
+}
+
+func raceMove(t *testing.T, from, to place) {
 	const large, writers, each = 3, 3, 30
 	var head log.Position
 	for range large {
