@@ -46,7 +46,9 @@ Dividing the rate among gateways would starve one that has all the load, so each
 - A flood across hundreds of owners took all its token's places, and a person's push got 429 in two runs of three. Some places are now kept for owners with no push open. The manual's figures are from before these two fixes.
 - A zstd client that stopped within its header held a window of the small pushes' memory. A second model that checked the promises found that.
 
-## What is missed
+## What was missed
+
+[A later entry](holding-pushes-back.md) replaces the spacing of turns and the bound on the backlog.
 
 - Just under a gateway's capacity, d26cf91 took all of 1,500 pushes a second in four runs of six, with a search p99 of 119 to 143 ms. It collapsed in the other two. Now it takes about 1,050, with a p99 of 222 to 306 ms.
   A line costs connections, and each collection of the larger heap takes 60 to 180 ms of the only core.
