@@ -175,18 +175,12 @@ func appendBits(dst []uint32, first uint32, word uint64) []uint32 {
 	return dst
 }
 
-// keep drops the numbers that it lacks, in place. It looks 64 of them up before it moves any. Where a
-// number goes depends on those before it, so a loop that did both would wait for each miss of the processor's cache in turn.
+// keep drops the numbers that it lacks, in place.
 func (s *Subset) keep(numbers []uint32) []uint32 {
-	kept, pages := numbers[:0], s.pages
-	for some := range slices.Chunk(numbers, 64) {
-		var present uint64
-		for i, n := range some {
-			present |= pages[n/numbersPerPage].words[n/64%wordsPerPage] >> (n % 64) & 1 << (i & 63)
-		}
-		for ; present != 0; present &= present - 1 {
-			kept = append(kept, some[bits.TrailingZeros64(present)])
-		}
+	kept, pages := 0, s.pages
+	for _, n := range numbers {
+		numbers[kept] = n
+		kept += int(pages[n/numbersPerPage].words[n/64%wordsPerPage] >> (n % 64) & 1)
 	}
-	return kept
+	return numbers[:kept]
 }

@@ -33,8 +33,6 @@ type stored []byte
 
 func (s stored) Fill(dst []byte, at, _, _ uint64) { copy(dst, slices.Clip(s)[at:][:len(dst)]) }
 
-func (stored) Preload(uint64, int) {}
-
 func TestALayoutByteByByte(t *testing.T) {
 	// 3 values below 100 have 5 low bits each: 3, 8 and 13. Buckets 0 to 3 hold 1, 2, 0 and 0.
 	require.Equal(t, []byte{0b000_00011, 0b1_01101_01, 0b000110}, Append(nil, []uint32{3, 40, 45}, 100))
