@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -19,17 +18,9 @@ func BenchmarkGuesses(b *testing.B) {
 	hidden := map[string]func(*world, secret){
 		"private": func(w *world, s secret) { w.pushMerged(s, access.Private(s.list)) },
 		"removed": withdrawals["removed by a push"],
-		// Their blocks lie among a member's own, and are decoded with those.
-		"thousands": func(w *world, s secret) {
-			files := map[string]string{}
-			for i := range 3000 {
-				files[fmt.Sprint(i, ".go")] = fmt.Sprintf("func %s() {} // %d\n", s.word, i)
-			}
-			w.setWord(s.repo, access.Private(s.list))
-			w.push(s.repo, files)
-			w.pushReadable()
-			w.settle(w.shards[0])
-		},
+		// Their blocks lie among a member's own. So many make each list a bitmap, and the fewer don't.
+		"thousands": func(w *world, s secret) { w.pushMany(s, 3000) },
+		"hundreds":  func(w *world, s secret) { w.pushMany(s, 400) },
 	}
 	for how, hide := range hidden {
 		var worlds []*world

@@ -630,3 +630,25 @@ func TestWorkTellsNothingOfThePathsOfALargePrivateRepository(t *testing.T) {
 	}
 	require.Equal(t, workBeside(unguessed), workBeside(guessed))
 }
+
+// pushMany is pushMerged for a private repository of so many files, which all define the secret's word.
+func (w *world) pushMany(s secret, count int) {
+	files := map[string]string{}
+	for i := range count {
+		files[fmt.Sprint(i, ".go")] = fmt.Sprintf("func %s() {} // %d\n", s.word, i)
+	}
+	w.setWord(s.repo, access.Private(s.list))
+	w.push(s.repo, files)
+	w.pushReadable()
+	w.settle(w.shards[0])
+}
+
+func TestHiddenFilesThatFillASegmentAreNotDecoded(t *testing.T) {
+	t.Parallel()
+	workBeside := func(s secret) time.Duration {
+		w := newWorld(t, 1)
+		w.pushMany(s, 3000)
+		return w.totalWork(w.now(guesses()["words"]), member(1))["a search"]
+	}
+	require.InDelta(t, workBeside(unguessed), workBeside(guessed), float64(5*time.Microsecond))
+}
