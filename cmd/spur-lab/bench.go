@@ -142,6 +142,7 @@ func compareCommand() *cobra.Command {
 	f.add(cmd, 400)
 	page := pageFlags(cmd)
 	peer := cmd.Flags().String("peer", "", "the `URL` of a zoekt-webserver -rpc with the same repositories")
+	user := cmd.Flags().String("user", "", "search Spur as this `user`, who must be able to read all the repositories (default: the admin)")
 	peerPID := cmd.Flags().Int("peer-pid", 0, "its process id, for its CPU time")
 	// It shortens a comparison; by how much wasn't measured. It is off because it leaves out the other classes of query. Turn it on between two
 	// small changes. See journal/beside-zoekt.md.
@@ -153,6 +154,12 @@ func compareCommand() *cobra.Command {
 			return errors.New("--rounds must be at least 1")
 		}
 		spur, status, err := t.spur(cmd, *page)
+		if err != nil {
+			return err
+		}
+		if *user != "" {
+			spur.Token, err = t.tokenOf(cmd.Context(), *user)
+		}
 		if err != nil {
 			return err
 		}

@@ -103,3 +103,13 @@ func onHost(cmd *cobra.Command, run func(cmd *cobra.Command, host *load.Host, da
 	}
 	return cmd
 }
+
+// tokenOf returns a new token that reads as a user.
+func (t *target) tokenOf(ctx context.Context, user string) (string, error) {
+	cluster, err := t.connect(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer cluster.Close()
+	return cluster.Token(ctx, user)
+}
