@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/lab/oneshard"
 )
@@ -48,6 +49,7 @@ func shardEngineCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		headroom.PreferHugePages() // As a shard process does.
 		disk.LimitCache(f.cacheMiB << 20)
 		engine, err := oneshard.OpenEngine(args[0])
 		if err != nil {
