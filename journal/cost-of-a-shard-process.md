@@ -32,12 +32,14 @@ A small cluster stood for the wide one: its gateway was built to send every sear
 | Merge fresh parts in memory; quiet streams and probes; one timer for merges | Tiny replicas with pushes: −21%. Four larger ones: −2% | 12ff87dc, c1c7488e, b9c315ac |
 | Answer a packet's calls in turn | −5 to −6%, in both shapes | 0893a42f |
 | Stage, apply and merge on shared goroutines | Growing stacks fell from 1 to 4% to 0.4% | 51b867d5 |
-| Huge pages for the heap | Tiny replicas: −10%, and −5% with pushes | bd1c4a2e |
+| Huge pages for the heap | Tiny replicas: −10%, and −5% with pushes. Four larger ones: −4 to −6% in six pairs, at the same p99 | bd1c4a2e |
 | Share public sights, and compare few reader lists without bitmaps | Making sights fell from 15% to 11%, and from 12% to 8% with pushes | 0ff24ce7 |
 | Save an unchanged replica less often | Saving was 22% of an idle process, besides the monitor's polls. Not timed afterwards | 4a4193eb |
 
 The first three commits weren't timed apart.
 [The manual](../docs/performance/width.md#real-shard-processes) has the sum, which includes a scan that asks early for its memory and cheaper indexing.
+
+With four replicas of 11 MB on half a core, 1452e3c6 took 11 to 27% less CPU than 1b70382, in nine pairs of runs. Its p99 was lower in six of them and higher in three, by up to 28%.
 
 ## Fresh parts
 
@@ -73,7 +75,6 @@ Running a call on the goroutine that reads the link would save one more waking. 
 | One thread for a process | 10% less CPU, and three times the p99 or worse |
 | Two threads in place of three | No clear gain in CPU. On full cores it gave up 1 to 4% of searches, where three gave up almost none |
 | Timer slack of 250 µs, so that Go's monitor polls less (1fb73484, reverted by 3f3fb4b5) | The monitor went from 4.3% to 3.9% |
-| Huge pages with four larger replicas | No gain in one run. Their lists are in the cache, which had huge pages already |
 
 I left a changed replica's save at 30 s. It is a tenth of what pushes cost tiny replicas, but under 1% of a process with four, and rarer saves lengthen every restart after a crash.
 
