@@ -79,7 +79,18 @@ With twins in different programs, a part's calls took 26 ms at p90 and not 40, w
 Searches that meet a pair in its first second of silence still wait for their timeout, which breaks "within twice the calm p99" for that second. To keep it, a shard would have to be missing after about 150 ms of silence.
 A pair that is 300 ms away, or that stalls for 900 ms, would then make answers partial that are whole today, and the tests that forbid that are right: a shard that is busy isn't missing. Nothing tells the two apart sooner, so we kept the wait.
 
+## On real machines
+
+[The first run](first-run-of-owners.md) had 31 routes for each owner, as sixteen gateways have at full width. With searches alone its round took 20 ms at p50 and 44 at p99, which is about the rough model's. Two things weren't in the model.
+
+- **The catalog's Begin took 8 ms, and not 1.4.** It is a round trip to the catalog, and the catalog's own to the witnesses. The catalog had one of those under way at a time, so a search also waited for the rest of the last one: 4.6 ms for both, where a round trip took about 2.3.
+  Now up to four overlap, once the latest has taken a millisecond. That should save about 1 ms at the median, and more at p99. It has run only on a virtual clock.
+- **Pushes took the round to 35 and 93 ms, nearly all of it outside the shards' handlers,** whose median stayed at 0.2 ms. The way to an owner and back doubled too, so the gateways' machines are the likely place. They went from a third busy to a half, and in one reading two of the eight lost 20% and 37% of their time to their hosts.
+  A search waits for the slowest owner, and one gateway bypassed 6% of its parts. We couldn't tell that apart from the pushes' own work: in one gateway's profile, compression was 8% and collecting garbage 5%.
+
 ## What limits it now
 
 With eight gateways the gap alone keeps the median near 30 ms, and with pushes their two cores are 60% busy, which adds 12 more. Half of a gateway's CPU for a search is now packets, and the calls' own work is about 7 µs each.
 So the next steps are sixteen gateways, which halve the gap, and then a shorter gap if their machines have room. One message for all of a departure's searches could save at most that 7 µs, and no packet, so we didn't build it.
+
+On real machines two larger steps remain. The shards could be asked at the catalog's own epoch while the witnesses confirm it, which would hide half of Begin. And an owner on a slow machine could get a shorter range, where now it has all of one or none.

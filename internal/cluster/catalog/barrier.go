@@ -11,8 +11,13 @@ import (
 	"github.com/spur-search/spur/internal/store/log"
 )
 
-// headTimeout outlasts an election in etcd.
-const headTimeout = 2 * time.Second
+const (
+	// headTimeout outlasts an election in etcd.
+	headTimeout = 2 * time.Second
+	// A read is slow once it has taken slowRead, which one within a machine seldom does. Up to mostReads then overlap.
+	slowRead  = time.Millisecond
+	mostReads = 4
+)
 
 // barrier makes reads linearizable. It relies on no clock, and the leader passes it as any replica does:
 // a follower may have answered an entry that the leader has yet to apply, or may have succeeded it.
@@ -25,12 +30,14 @@ type barrier struct {
 	current time.Time
 }
 
-// sharedRead has one read under way at a time, and all who arrive meanwhile share the next.
-// So etcd's load doesn't grow with the number of searches.
+// sharedRead has few reads under way at a time, and all who arrive meanwhile share the next. So etcd's load doesn't grow with the
+// number of searches. A caller starts another if the latest is slow, since waiting for that one first would nearly double its own wait.
 type sharedRead struct {
 	mu      sync.Mutex
 	next    *headRead
-	running bool
+	running int
+	// latest is when a read last began.
+	latest time.Time
 }
 
 type headRead struct {
@@ -76,8 +83,8 @@ func (r *replica) share(ctx context.Context, b *sharedRead, fetch readPosition) 
 		b.next = &headRead{done: make(chan struct{})}
 	}
 	read := b.next
-	if !b.running {
-		b.running = true
+	if b.running == 0 || b.running < mostReads && time.Since(b.latest) >= slowRead {
+		b.running, b.latest = b.running+1, time.Now()
 		go r.serveShared(b, fetch)
 	}
 	b.mu.Unlock()
@@ -92,12 +99,22 @@ func (r *replica) share(ctx context.Context, b *sharedRead, fetch readPosition) 
 	return read, nil
 }
 
+// take returns the read that callers wait for. If there is none, its caller no longer counts as running.
+func (b *sharedRead) take() *headRead {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	read := b.next
+	if read == nil {
+		b.running--
+		return nil
+	}
+	b.next, b.latest = nil, time.Now()
+	return read
+}
+
 func (r *replica) serveShared(b *sharedRead, fetch readPosition) {
 	for {
-		b.mu.Lock()
-		read := b.next
-		b.next, b.running = nil, read != nil
-		b.mu.Unlock()
+		read := b.take()
 		if read == nil {
 			return
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -131,5 +132,35 @@ func TestEntriesAreDatedByTheReadersClock(t *testing.T) {
 		} {
 			require.WithinDuration(t, c.want, (&barrier{current: c.current}).date(c.stamp), 0, name)
 		}
+	})
+}
+
+func TestSlowReadsOfTheHeadOverlapButStayFew(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		const takes = 20 * slowRead
+		r, err := c.members[0].server.Load().replica()
+		require.NoError(t, err)
+		var shared sharedRead
+		var underWay atomic.Int32
+		fetch := func(context.Context) (log.Position, error) {
+			assert.LessOrEqual(t, underWay.Add(1), int32(mostReads))
+			defer underWay.Add(-1)
+			time.Sleep(takes)
+			return r.state.Position(), nil
+		}
+		var callers sync.WaitGroup
+		for i := range 100 {
+			callers.Go(func() {
+				called := time.Now()
+				read, err := r.share(c.t.Context(), &shared, fetch)
+				assert.NoError(t, err)
+				assert.False(t, read.began.Before(called), "its read began before it came")
+				if i < mostReads {
+					assert.Equal(t, takes, time.Since(called))
+				}
+			})
+			time.Sleep(slowRead)
+		}
+		callers.Wait()
 	})
 }
