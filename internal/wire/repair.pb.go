@@ -475,8 +475,9 @@ type RecentQueriesRequest struct {
 	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
 	Epoch   uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Hash    uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
-	// How many to choose, at random.
+	// How many to give, newest first, and how many of the newest to pass over.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Skip          uint32 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +543,13 @@ func (x *RecentQueriesRequest) GetHash() uint64 {
 func (x *RecentQueriesRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *RecentQueriesRequest) GetSkip() uint32 {
+	if x != nil {
+		return x.Skip
 	}
 	return 0
 }
@@ -622,13 +630,14 @@ const file_repair_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x14\n" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x19\n" +
-	"\braw_size\x18\x04 \x01(\rR\arawSize\"\x86\x01\n" +
+	"\braw_size\x18\x04 \x01(\rR\arawSize\"\x9a\x01\n" +
 	"\x14RecentQueriesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"1\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04skip\x18\x06 \x01(\rR\x04skip\"1\n" +
 	"\x15RecentQueriesResponse\x12\x18\n" +
 	"\aqueries\x18\x01 \x03(\tR\aqueries2\xad\x02\n" +
 	"\bReplicas\x122\n" +

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -28,8 +27,8 @@ const (
 	keptQueries = 8000
 	// longestKeptQuery is above nearly all that people type, and bounds their memory to 2 MB.
 	longestKeptQuery = 256
-	// A replica runs one query for each bytesPerQuery of its files. So a full one runs all, and a tiny one none.
-	bytesPerQuery = 1 << 20
+	// A replica runs queriesPerMiB for each whole MiB of its files. So one of a gigabyte runs all, and a tiny one none.
+	queriesPerMiB = 8
 	// longestWarming bounds how long a shard is a replica short for the sake of speed.
 	longestWarming = 2 * time.Minute
 	// A round runs up to queriesPerRound, for warmingRound at most. Each begins by making sure that the other replica still serves.
@@ -63,12 +62,12 @@ func (q *recentQueries) note(view *wire.View) {
 	q.noted++
 }
 
-// sample returns up to so many, each chosen at random.
-func (q *recentQueries) sample(limit int) (queries []string) {
+// newest returns up to limit, after the first skip.
+func (q *recentQueries) newest(skip, limit int) (queries []string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for range min(limit, len(q.ring)) {
-		queries = append(queries, q.ring[rand.N(len(q.ring))])
+	for age := skip; age < min(skip+limit, len(q.ring)); age++ {
+		queries = append(queries, q.ring[(q.noted-1-age)%keptQueries])
 	}
 	return queries
 }
@@ -78,7 +77,7 @@ func (n *Node) RecentQueries(ctx context.Context, req *wire.RecentQueriesRequest
 	if len(n.ready(ctx, []uint32{req.Shard}, req.History, req.Epoch, req.Hash)) == 0 {
 		return nil, rpc.Unavailable("shard %d isn't serving here", req.Shard)
 	}
-	return &wire.RecentQueriesResponse{Queries: n.recent.sample(int(req.Limit))}, nil
+	return &wire.RecentQueriesResponse{Queries: n.recent.newest(int(req.Skip), int(req.Limit))}, nil
 }
 
 // warmingKey marks the context of a search that warms a replica.
@@ -91,7 +90,7 @@ func (r *replica) isOpenTo(ctx context.Context) bool {
 
 // queriesToWarm returns how many queries a new folder is worth.
 func (r *replica) queriesToWarm() int {
-	return int(min(keptQueries, r.engine.Stats().IndexBytes/bytesPerQuery))
+	return int(min(keptQueries, r.engine.Stats().IndexBytes>>20*queriesPerMiB))
 }
 
 // warmUp returns once the replica no longer needs to be cold, or can't afford to be.
@@ -103,10 +102,9 @@ func (r *replica) warmUp() {
 	defer r.cold.Store(false)
 	sources := r.findSources()
 	var began time.Time
-	ran, wanted := 0, r.queriesToWarm()
+	ran, answered, wanted := 0, 0, r.queriesToWarm()
 	for ran < wanted && (began.IsZero() || time.Since(began) < longestWarming) {
-		asked := min(queriesPerRound, wanted-ran)
-		queries, othersServe := sources.ask(r, asked)
+		queries, othersServe := sources.ask(r, ran, min(queriesPerRound, wanted-ran))
 		if !othersServe || len(queries) == 0 {
 			break
 		}
@@ -116,13 +114,11 @@ func (r *replica) warmUp() {
 		if began.IsZero() {
 			began = time.Now()
 		}
-		if len(queries) < asked {
-			wanted = ran + len(queries) // The other process has had no more.
-		}
-		ran += r.runQueries(queries)
+		tried, worked := r.runQueries(queries)
+		ran, answered = ran+tried, answered+worked
 	}
-	if ran > 0 {
-		slog.Info("warmed a new replica", "shard", r.number, "queries", ran, "took", time.Since(began).Round(time.Millisecond))
+	if answered > 0 {
+		slog.Info("warmed a new replica", "shard", r.number, "queries", answered, "took", time.Since(began).Round(time.Millisecond))
 	}
 }
 
@@ -133,8 +129,8 @@ func (r *replica) awaitNearHead() bool {
 	return r.moved.Until(ctx, func() bool { return r.proved.Load() && r.applied.Load()+nearEnough >= r.feed.table.Epoch() }) == nil
 }
 
-// runQueries returns how many it had the time for.
-func (r *replica) runQueries(queries []string) (ran int) {
+// runQueries returns how many it had the time for, and how many of those the replica answered.
+func (r *replica) runQueries(queries []string) (ran, answered int) {
 	ctx := context.WithValue(r.ctx, warmingKey{}, r)
 	for began := time.Now(); ran < len(queries) && time.Since(began) < warmingRound; ran++ {
 		epoch := r.applied.Load()
@@ -142,12 +138,13 @@ func (r *replica) runQueries(queries []string) (ran int) {
 		view := &wire.View{Query: queries[ran], History: r.feed.history, ContentEpoch: epoch, AccessEpoch: epoch, AccessHash: hash, Background: true}
 		search, cancel := context.WithTimeout(ctx, warmingRound)
 		// A query that fails, such as one of a later release's syntax, only warms nothing.
-		_, _ = r.feed.Search(search, &wire.SearchRequest{
+		resp, _ := r.feed.Search(search, &wire.SearchRequest{
 			View: view, Shards: []uint32{r.number}, Limit: warmingHits, BudgetUs: uint64(cost.Allowance.Microseconds()),
 		})
 		cancel()
+		answered += len(resp.GetAnswered())
 	}
-	return ran
+	return ran, answered
 }
 
 // warmSources are the other replicas that have all of one's range.
@@ -181,14 +178,14 @@ func (r *replica) findSources() *warmSources {
 }
 
 // ask returns some queries, and whether any of the sources serves.
-func (s *warmSources) ask(r *replica, limit int) (queries []string, serves bool) {
+func (s *warmSources) ask(r *replica, skip, limit int) (queries []string, serves bool) {
 	if len(s.replicas) == 0 {
 		return nil, false
 	}
 	epoch, hash := r.feed.table.Position()
 	policy := hedge.Policy{Peers: len(s.replicas), Favourite: &s.favourite, Once: true, Delay: warmingRound / 2, Limit: 2 * warmingRound}
 	resp, err := hedge.Call(r.ctx, policy, func(ctx context.Context, i int) (*wire.RecentQueriesResponse, error) {
-		req := &wire.RecentQueriesRequest{Shard: s.replicas[i].shard, History: r.feed.history, Epoch: epoch, Hash: hash, Limit: uint32(limit)}
+		req := &wire.RecentQueriesRequest{Shard: s.replicas[i].shard, History: r.feed.history, Epoch: epoch, Hash: hash, Skip: uint32(skip), Limit: uint32(limit)}
 		return wire.NewReplicasClient(r.feed.Pool.Conn(s.replicas[i].address)).RecentQueries(ctx, req)
 	})
 	return resp.GetQueries(), err == nil

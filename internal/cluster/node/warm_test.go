@@ -19,13 +19,13 @@ func TestOnlyTheNewestOrdinaryQueriesAreKeptForWarming(t *testing.T) {
 	} {
 		recent.note(view)
 	}
-	require.Empty(t, recent.sample(10))
+	require.Empty(t, recent.newest(0, 10))
 
 	for i := range 2 * keptQueries {
-		recent.note(&wire.View{Query: fmt.Sprint(i / keptQueries), Names: []uint32{0}})
+		recent.note(&wire.View{Query: fmt.Sprint(i), Names: []uint32{0}})
 	}
-	require.Len(t, recent.ring, keptQueries)
-	require.NotContains(t, recent.ring, "0")
+	require.Equal(t, []string{fmt.Sprint(2*keptQueries - 1)}, recent.newest(0, 1))
+	require.Equal(t, []string{fmt.Sprint(keptQueries + 1), fmt.Sprint(keptQueries)}, recent.newest(keptQueries-2, 10))
 }
 
 func TestAColdReplicaAnswersOnlyItsOwnWarming(t *testing.T) {
