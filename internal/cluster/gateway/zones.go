@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// leastMeasured is how long a machine must have searched for its speed to count. That is thousands of searches.
-	leastMeasured = 2 * time.Second
+	// leastMeasured is how long a machine must have searched for its speed to count. That is about a thousand searches.
+	leastMeasured = 500 * time.Millisecond
 	// Speeds are rounded to speedStep, so that noise moves no data. One beyond mostSpeedRatio is a fault to be found, and no reason to empty a machine.
 	speedStep      = 0.1
 	mostSpeedRatio = 4

@@ -16,7 +16,7 @@ func TestWeightsAreCoresAtTheirSpeedBesideTheMedianMachine(t *testing.T) {
 	nodes := []*wire.NodeStatus{
 		process("usual", 50, 100, 0), process("usual", 50, 100, 0),
 		process("noisy", 51, 100, 0), process("slow", 25, 100, 0), process("sick", 1, 100, 0),
-		process("given", 100, 100, 7), process("new", 9, 1, 0),
+		process("given", 100, 100, 7), process("new", 9, 0, 0),
 	}
 	require.Equal(t, []api.MachineWeight{
 		{Machine: "given", Cores: 2, Speed: 2, Weight: 7, Given: true},

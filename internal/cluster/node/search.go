@@ -115,7 +115,6 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 		return nil, err
 	}
 	n.recent.note(req.View)
-	n.speed.add(scans)
 	resp := &wire.Scans{List: scans}
 	for _, scan := range scans {
 		resp.Answered = append(resp.Answered, scan.Answered...)
@@ -134,7 +133,10 @@ func (n *Node) scanAll(ctx context.Context, requests []*wire.SearchRequest, job 
 	run := func(ctx context.Context, i int) (err error) {
 		req := requests[i]
 		scans[i], err = evaluate(ctx, n, req.View, req.Shards, job, func(engines []*shard.Shard, run scan.Run) (*wire.SearchResponse, error) {
-			return scan.Search(ctx, engines, req, run)
+			began := time.Now()
+			found, err := scan.Search(ctx, engines, req, run)
+			n.speed.add(job, found.GetWork(), time.Since(began))
+			return found, err
 		})
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,13 +19,15 @@ type speedometer struct {
 	charged, busy time.Duration
 }
 
-func (s *speedometer) add(scans []*wire.SearchResponse) {
+// add takes a scan and the time of its turn. It counts only one that stayed within its allowance, and so never gave its core away.
+func (s *speedometer) add(job sched.Job, work *wire.Work, took time.Duration) {
+	charged := cost.Charged(work)
+	if job.Behind || charged >= job.Allowance {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, scan := range scans {
-		s.charged += cost.Charged(scan.Work)
-		s.busy += time.Duration(scan.Work.GetBusyUs()) * time.Microsecond
-	}
+	s.charged, s.busy = s.charged+charged, s.busy+took
 	if s.busy > speedMemory {
 		s.charged, s.busy = s.charged/2, s.busy/2
 	}
