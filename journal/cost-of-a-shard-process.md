@@ -80,6 +80,8 @@ I left a changed replica's save at 30 s. It is a tenth of what pushes cost tiny 
 
 ## What limits it now
 
-The scan is three quarters of a process again, and no function in it takes over 2.5%. With 64 processes, the peak fills the machine.
+On real machines at the peak, with four replicas each, four processes of 01608fa4 took 0.08 cores each by Go's profiler: 56% in the scan, 23% on pushes and merges, and 7% in Go's scheduler.
+
+With tiny shards the scan is three quarters of a process again, and no function in it takes over 2.5%. With 64 processes, the peak fills the machine.
 A filter that rules a whole shard out before its sights are made could halve the searches of tiny shards. It would have to hold only what every caller may read, and forget
 what dies, and a full shard would gain nothing from it.
