@@ -54,6 +54,7 @@ type Feeder struct {
 	demand demand
 
 	feed    feed
+	past    *past
 	reports reports
 	slices  *sliceCache
 	// topology is nil until the first map has come.
@@ -66,7 +67,7 @@ type Feeder struct {
 
 // New returns a feeder, which serves once Run has reached a catalog.
 func New(config Config) *Feeder {
-	f := &Feeder{config: config, slices: newSliceCache()}
+	f := &Feeder{config: config, past: newPast(config.Catalog.Follow), slices: newSliceCache()}
 	f.reports.latest = map[string]*wire.NodeReport{}
 	f.demand.followed = map[uint32]int{}
 	return f

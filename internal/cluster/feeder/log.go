@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// keptUpdates is about half a minute at peak. A process that is further behind gets its updates from a catalog's stream.
+// keptUpdates is about half a minute at peak. A process that is further behind gets its updates from past.
 const keptUpdates = 512
 
 // feed holds the newest updates.
@@ -126,12 +126,14 @@ func (f *feed) add(list []*wire.Update) error {
 func (f *feed) after(epoch uint64) ([]*update, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.updates) == 0 {
-		return nil, true
-	}
-	next := sort.Search(len(f.updates), func(i int) bool { return f.updates[i].Epoch > epoch })
-	if next < len(f.updates) && f.updates[next].Previous() != epoch {
+	return following(f.updates, epoch)
+}
+
+// following returns those of some consecutive updates that come after an epoch, and false if they don't reach back that far.
+func following(updates []*update, epoch uint64) ([]*update, bool) {
+	next := sort.Search(len(updates), func(i int) bool { return updates[i].Epoch > epoch })
+	if next < len(updates) && updates[next].Previous() != epoch {
 		return nil, false
 	}
-	return slices.Clip(f.updates[next:]), true
+	return slices.Clip(updates[next:]), true
 }

@@ -2,7 +2,6 @@ package feeder
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	// slicesWait is how long a tick waits for its slices. A gateway that is slow to give them then delays only its own pushes.
 	slicesWait = 50 * time.Millisecond
 )
-
-var errCaughtUp = errors.New("the follower has reached the kept updates")
 
 // follower is one stream of the log.
 type follower struct {
@@ -56,7 +53,7 @@ func (f *follower) next(ctx context.Context) error {
 		grew := f.feed.grew.Next()
 		updates, kept := f.feed.after(f.after)
 		if !kept {
-			return f.readThrough(ctx)
+			return f.sendPast(ctx)
 		}
 		if len(updates) > 0 {
 			return f.send(updates, f.gatherSlices(ctx, updates))
@@ -73,25 +70,31 @@ func (f *follower) next(ctx context.Context) error {
 	}
 }
 
-// readThrough passes on a catalog's stream, until the follower has reached the updates that are kept here.
-func (f *follower) readThrough(ctx context.Context) error {
-	err := f.config.Catalog.Follow(ctx, f.after, func(list []*wire.Update) error {
-		updates, err := decode(list)
-		if err != nil {
-			return err
+// sendPast sends a page of old updates. Until that has come it sends signs of life, since another feeder would do no better.
+func (f *follower) sendPast(ctx context.Context) error {
+	var updates []*update
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		updates, err = f.past.after(ctx, f.feed.restarts.Load(), f.after)
+		read <- err
+	}()
+	for {
+		select {
+		case err := <-read:
+			if err != nil {
+				return err
+			}
+			return f.send(updates, nil)
+		case <-time.After(signOfLife):
+			if !f.feed.heard.within(outOfTouch) {
+				continue
+			}
+			if err := f.send(nil, nil); err != nil {
+				return err
+			}
 		}
-		if err := f.send(updates, nil); err != nil {
-			return err
-		}
-		if _, kept := f.feed.after(f.after); kept {
-			return errCaughtUp
-		}
-		return nil
-	})
-	if errors.Is(err, errCaughtUp) {
-		return nil
 	}
-	return err
 }
 
 func (f *follower) send(updates []*update, slices []*wire.StoredSlice) error {
