@@ -25,3 +25,51 @@ What differs is that a search waits for the slowest of 252 pairs and not of 500,
 | 3 | 4 | A catalog and an etcd member |
 | 14 | 2 | Garage |
 | 3 | 4 | `spur-lab` |
+
+## The answer
+
+**They do, and nothing collapsed under traffic. The goal is still missed, and a power cut found a collapse that no test had.**
+This is 01608fa4 with default flags, `--repos 40000` (3.8 GB unique), signed-in callers and 5% weak regexes. Each row is one run, with the three clients' samples merged.
+Packets pass through tunnels that use the machines' cores, with a round trip of about 2 ms, and processors differ up to twofold. No search was given up, and no answer that the load checks was wrong.
+
+| | p50, ms | p99, ms | Acknowledged, p99 | Searchable, p99 |
+|---|---|---|---|---|
+| Searches alone, 24 s | 39 | 78 | | |
+| The peak, 40 s | 53 | 137 | 0.55 s | 1.1 s |
+
+The import took 28 s for 2.7 million files until they were searchable: 97,000 files and 136 unique MB a second. That is too short to show a steady rate, and its limit wasn't profiled.
+
+| p50; p99 in ms, in the gateways | Searches alone | The peak |
+|---|---|---|
+| The catalog begins a search | 8.6; 27 | 7.4; 30 |
+| A part waits for its departure | 3.7; 7.9 | 3.9; 10 |
+| The hop to an owner and back | 2.3; 7.9 | 4.4; 28 |
+| A departure's calls | 7.1; 22 | 11; 45 |
+| One call: inside its handler | 0.2; 1.9 | 0.2; 3.2 |
+| One call: outside it | 3.9; 13 | 5.2; 27 |
+| The round, which is its slowest part | 20; 44 | 35; 93 |
+
+Shards hardly count at this size: a process used 0.12 cores. A gateway used 1.0 of its 4, and two of their machines lost 37% and 20% of their CPU to other tenants. Every wide search waits for every owner, so those two may have set the tail. One run can't separate that from the pushes' own cost.
+
+### Faults at the peak
+
+Each lasted 10 s, with the checker beside the load. The eighth gateway got no requests from the load.
+
+| | p50, ms | p99, ms | Acknowledged, p99 |
+|---|---|---|---|
+| Calm, before and after | 53, 43 | 130, 106 | 1.3, 0.8 s |
+| A shard machine is paused | 49 | 148 | 0.7 s |
+| The eighth gateway hears nobody | 47 | 167 | 0.9 s |
+| It sends 200 ms late | 53 | 134 | 0.6 s |
+| The leading catalog and etcd member lose power | 52 | 159 | 3.4 s |
+
+### A power cut on every machine
+
+The cluster didn't come back in six minutes, even when its shard processes were paused and let go one machine at a time. [The bug's page](bugs/power-cut-starved-the-catalogs.md) has the cause and the fix.
+So the checker never finished its closing pass, and **this run says nothing about what survives a power cut,** nor gives the checker's verdict on the faults above.
+
+## For the next run
+
+- Repeat the power cut, with the checker. Replicas will then read their slices from the store all at once, which may be the next limit.
+- Record each gateway's stolen time beside each trial, and run the peak three times.
+- Five times the searches, dead pairs and the large corpus weren't tried.

@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [After a power cut, a wide cluster never came back](power-cut-starved-the-catalogs.md)
 - [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
 - [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
 - [Code in Git LFS looked absent](lfs-pointers-look-absent.md)

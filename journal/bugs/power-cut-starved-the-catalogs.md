@@ -1,0 +1,24 @@
+# After a power cut, a wide cluster never came back
+
+**How it showed.** In [the first run of owners on real machines](../first-run-of-owners.md), every machine lost power just after the peak. Six minutes later no search was answered. The three catalogs had all their cores full, 82% of it in `Follow`, and took the lead from each other every few seconds.
+
+**Cause.** A restarted feeder keeps only the log's head, and each replica is up to 30 s behind that. For each such follower the feeder opened a stream from a catalog, which decoded and encoded 1 MiB of updates for it. There were 2,016 replicas.
+A follower that hears nothing for 0.8 s leaves for another feeder, which asked again. So no page arrived in time, and all the work was thrown away. That broke two rules: overload must make no more work, and the catalogs must have tens of clients and not thousands. d26cf91 has the same code.
+
+**A wrong guess.** I expected the cluster to recover if its shard processes were paused and let go one machine at a time, over 42 s. It didn't.
+
+**Options.**
+
+| | Verdict |
+|---|---|
+| A bound on such reads in the catalog | It protects the catalog, and leaves 2,016 times the work. Not built |
+| Pages shared in the feeder, read in order of arrival | Built first. Followers at falling epochs each miss the last page, so 10 pages took 17 reads even in a kind order |
+| **Shared pages, read for the follower that is furthest behind** | Chosen. That page also serves those just ahead |
+
+**Fix.** `feeder.past` reads one page at a time, at most five a second, and keeps 32 of them for 30 s. A waiting follower gets signs of life. A page is kept even if its follower has left.
+
+**Measured** on one busy machine, once each: `spur up --shards 1000 --nodes 12`, 20 s of 400 pushes a second, and then `kill -9` of every process. Before, it had not come back after 79 s, and the catalog had used 271 s of CPU. With the fix all shards were whole after 8 s, for 1.7 s of the catalog's CPU. It hasn't been repeated on real machines.
+
+**Tests.** `TestFollowersThatAreAllFarBehindShareOneReader` and `TestAPageOutlivesTheFollowerThatAskedButNotTheLogsFloor`.
+
+**Cost.** A gateway holds up to about 130 MB of pages while processes catch up, which is an estimate. One replica can read at most 5 MiB of old log a second.
