@@ -22,7 +22,7 @@ const (
 
 var errStillChecking = api.Errorf(wire.CodeStillChecking, "Send it again.", "the object store is too slow: the catalogs' leader is still checking that it has what was stored")
 
-// checks holds those that are under way, by their command's id. It is safe for concurrent use.
+// checks holds those that are under way, each under an id for the objects that it looks for. It is safe for concurrent use.
 type checks struct {
 	mu   sync.Mutex
 	byID map[string]*check
@@ -36,7 +36,7 @@ type check struct {
 	err  error
 }
 
-// await returns the result of a command's check, or errStillChecking. If the command has none, run begins, and ends with life at the latest.
+// await returns the result of a check, or errStillChecking. If none has this id, run begins, and ends with life at the latest.
 func (cs *checks) await(ctx, life context.Context, id string, run func(context.Context) error) error {
 	c := cs.join(life, id, run)
 	select {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,7 +48,8 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 		return nil
 	}
 	err := r.findNewObjects(ctx, cmd, func(ctx context.Context, objects []string) error {
-		return r.checks.await(ctx, r.ctx, string(cmd.Id), func(ctx context.Context) error { return r.keepFinding(ctx, objects) })
+		// The pushes of a group name the same objects, and so share one check.
+		return r.checks.await(ctx, r.ctx, strings.Join(objects, " "), func(ctx context.Context) error { return r.keepFinding(ctx, objects) })
 	})
 	// A leader that can't write the log would renew its caller's time for ever, with one check after another.
 	if errors.Is(err, errStillChecking) && r.stale() {
