@@ -2,7 +2,6 @@ package segment
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
@@ -24,7 +23,15 @@ func (d *directoryWriter) reset() {
 }
 
 // reserve makes room for so many lists.
-func (d *directoryWriter) reserve(lists int) { d.notes = slices.Grow(d.notes, lists) }
+func (d *directoryWriter) reserve(lists int) { d.notes = emptyWithRoom(d.notes, lists) }
+
+// emptyWithRoom reuses a buffer if that is large enough, and otherwise takes no more than is asked.
+func emptyWithRoom[T any](buffer []T, room int) []T {
+	if cap(buffer) < room {
+		return make([]T, 0, room)
+	}
+	return buffer[:0]
+}
 
 // add takes the lists in slot order.
 func (d *directoryWriter) add(slot uint32, count int) {
@@ -40,8 +47,8 @@ func (d *directoryWriter) finish(f *footer, pacer *sched.Pacer) (entries, bucket
 	}
 	f.bucketShift = shift
 	// Most lists take two bytes, and a bucket's offset up to four.
-	entries = slices.Grow(d.entries, 2*len(d.notes)+4*int(f.bucketCount()))
-	buckets = slices.Grow(d.buckets, 4*int(f.bucketCount()+1))
+	entries = emptyWithRoom(d.entries, 2*len(d.notes)+4*int(f.bucketCount()))
+	buckets = emptyWithRoom(d.buckets, 4*int(f.bucketCount()+1))
 	var at uint64
 	notes := d.notes
 	for bucket := range f.bucketCount() {

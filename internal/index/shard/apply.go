@@ -258,6 +258,7 @@ func (c *change) commit() {
 		for _, r := range c.added {
 			c.pushed.Add(r.Size())
 		}
+		c.keepFormer()
 		c.installWith(c.sights, c.contents, c.runs, func() {
 			c.advance(c.step)
 			if horizon := c.table.Horizon(); horizon > c.step.Epoch {

@@ -40,6 +40,7 @@ type job func(context.Context) error
 func (s *Shard) nextJob() job {
 	s.write.Lock()
 	defer s.write.Unlock()
+	s.expireFormer()
 	quiet := s.now().Sub(s.changed)
 	s.unsettled.Store(s.auditDue || s.wouldMerge())
 	if !s.unsettled.Load() {

@@ -123,3 +123,29 @@ func TestABorrowedIndexTellsNoMoreOfOthersPaths(t *testing.T) {
 		require.LessOrEqual(t, (right - wrong).Abs(), (rightBefore - wrongBefore).Abs(), name)
 	}
 }
+
+func TestASearchFromJustBeforeAHugeStepPutsNothingBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, filesOfEveryRole(largeStep, "huge"))
+	before := w.epoch()
+	work := func() time.Duration { return w.totalWork(view("absent", before, before), member(1))["a search"] }
+	usual := work()
+	w.push(1, filesOfEveryRole(largeStep, "rewritten"))
+	w.push(2, numbered(3, "huge"))
+	require.Less(t, work(), 2*usual, "staging may have merged its segment")
+	w.checkPathsAndText(before)
+	w.checkPathsAndText(w.epoch())
+
+	// A removal of access holds in the former version too.
+	w.setWord(1, access.Private(2))
+	require.Equal(t, w.epoch(), s.former.step)
+	require.Empty(t, w.search(all(view("rewritten", w.epoch()-1, w.epoch())), scan.Run{}).Hits)
+
+	w.clock.Add(int64(keepFormerFor))
+	require.NoError(t, maintainNow(t.Context(), s))
+	require.Nil(t, s.former.version)
+	require.Greater(t, work(), 10*usual)
+	w.checkPathsAndText(before)
+}

@@ -67,6 +67,7 @@ func (r *Relocator) flush(ctx context.Context) error {
 	for i := range contents {
 		contents[i] = contents[i].promote(built.Run)
 	}
+	s.setFormer(former{}) // It lacks these locations.
 	s.install(contents, append(slices.Clip(s.current.runs), built), nil)
 	return nil
 }

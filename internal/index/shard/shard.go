@@ -86,6 +86,7 @@ type Shard struct {
 	// mu is held only to read or replace the fields under it. Replacing them needs write too.
 	mu       sync.Mutex
 	current  *version // nil once closed
+	former   former
 	progress progress
 	pending  map[uint64]*wire.Push
 
@@ -159,20 +160,12 @@ type snapshot struct {
 	table *access.Table
 }
 
-func (s *Shard) snapshot() (snapshot, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.current == nil {
-		return snapshot{}, ErrClosed
-	}
-	s.current.refs.Add(1)
-	return snapshot{s.current, s.progress, s.table}, nil
-}
+func (s *Shard) snapshot() (snapshot, error) { return s.snapshotAt(latest) }
 
 // Snapshot implements scan.Replica.
-func (s *Shard) Snapshot(*wire.View) (scan.Snapshot, error) {
+func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	s.searched.Store(true)
-	snap, err := s.snapshot()
+	snap, err := s.snapshotAt(view.GetContentEpoch())
 	if err != nil {
 		return scan.Snapshot{}, err
 	}
@@ -243,6 +236,7 @@ func (s *Shard) Close() error {
 	for seq := range s.staged {
 		s.unstage(seq)
 	}
+	s.setFormer(former{})
 	s.mu.Lock()
 	v := s.current
 	s.current = nil
