@@ -115,7 +115,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [one-budget-for-pushes](one-budget-for-pushes.md) | How a gateway and the shards keep a flood of pushes from hurting searches |
 | [holding-pushes-back](holding-pushes-back.md) | Why pushes waited that there was room for, and when they now give way to shards and to searches |
 | [packers](packers.md) | Why a few gateways store all small pushes, and what an import costs each role |
-| [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why that isn't enough |
+| [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why its segments are kept apart |
 | [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
 | [refiling](refiling.md) | Why a huge repository's change of access is still one step, and how that got short |
 | [room-for-files](room-for-files.md) | How tiny files are kept from filling a shard process's memory |

@@ -37,9 +37,18 @@ A repository that turns public borrows nothing, since its lines lie among others
 
 ## What it gained
 
-FIGURES
+Three alternate runs on an idle machine, with 125,000 files a shard. The last two columns are the time to answer in `test/floods/run … settings`, where four shards share four cores with searches and pushes. No shard was missing in any run.
+
+| ms | The step's CPU: 1b70382 | 54700d81 | Answered: 1b70382 | 54700d81 |
+|---|---|---|---|---|
+| Gaining stars | 712 to 821 | 98 to 103 | 1,341 to 1,369 | 222 to 392 |
+| Turning private | 883 to 1,078 | 280 to 295 | 1,688 to 1,719 | 565 to 663 |
+| Turning public | 782 to 829 | 527 to 555 | 1,406 to 1,624 | 1,119 to 1,596 |
+| Deleting | 421 to 452 | 210 to 220 | | |
+
+**The goal of 200 ms is missed.** What is left of turning private is flat: sights of segments 40%, the run 20%, the old run's endings 15%.
 
 ## What remains
 
-- The step is still linear. A core that holds a few million of one repository's files passes the leader's 4 s.
+- The step is still linear. A core that holds about a million of one repository's files passes the leader's 4 s.
 - Each change adds an event for every location until the horizon passes. Nothing refuses a change of settings for want of memory.
