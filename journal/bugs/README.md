@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [The limit on files judged a push by the wrong shards](limit-on-files-read-the-wrong-shards.md)
+- [A push of an ended pass could still name readers](push-outside-its-pass.md)
 - [After a power cut, a wide cluster never came back](power-cut-starved-the-catalogs.md)
 - [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
 - [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)

@@ -11,7 +11,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -191,7 +190,8 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 	}
 	r.reviewTables(time.Now())
 	touched := func() *roaring.Bitmap {
-		return sharding.Set(cmd.GetAccept().GetShards()).In(r.state.Meta().Cluster.Live())
+		sliced, _ := wire.DecodeBitmap(cmd.GetAccept().GetShards()) // The fold refuses a push if this fails.
+		return r.state.Meta().Cluster.Live().Overlapping(sliced)
 	}
 	if refusal := r.tables.admit(time.Now(), cmd.Id, wanted, touched); refusal != nil {
 		if landed, err := r.earlierResult(cmd.Id); err == nil { // An earlier leader took it.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,4 +81,30 @@ func TestAProcessThatIsGoneLimitsNoPush(t *testing.T) {
 	require.Equal(t, api.CodeTooLarge, p.ask("push", growth{1, 1}, 0))
 	p.review(p.now.Add(forgetTablesAfter), nil)
 	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
+
+func TestTheLeaderJudgesAPushByTheShardsThatItTouches(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		const shards = 4
+		history := c.begin(admin, 0).Cluster.History()
+		for full := range uint32(shards) {
+			reports := &wire.Reports{}
+			for shard := range uint32(shards) {
+				room, name := uint64(1<<20), fmt.Sprint("node-", shard)
+				if shard == full {
+					room = 0
+				}
+				reports.List = append(reports.List, &wire.NodeReport{
+					Node: &wire.Node{Name: name, Machine: name}, History: history, TableRoom: &room, Replicas: []*wire.ReplicaReport{{Shard: shard}},
+				})
+			}
+			_, err := c.Report(t.Context(), reports)
+			require.NoError(t, err)
+			for touched := range uint32(shards) {
+				accept := &wire.Accept{Name: fmt.Sprintf("o/%d-%d", full, touched), Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(touched))}
+				_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 1, PerShard: 1}})
+				require.Equal(t, touched == full, api.HasCode(err, api.CodeTooLarge), "shard %d is full, and the push touches %d: %v", full, touched, err)
+			}
+		}
+	})
 }
