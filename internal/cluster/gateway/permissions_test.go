@@ -23,6 +23,7 @@ func TestEveryWriteOfAnOlderPassIsRefused(t *testing.T) {
 	for line, body := range map[string]string{
 		"PATCH repos/o/r": `{"readers": ["user:host:1"]}`, "PUT teams/host/team/1": `{"members": ["host:1"]}`,
 		"PATCH teams/host/accounts": `{"add": ["host:1"]}`, "DELETE tokens": `{"user": "host:1"}`, "POST permissions/finish": "",
+		"POST push": `{"repo": "o/new", "commit": "c", "full": true, "files": 0, "settings": {"readers": ["user:host:1"]}}`,
 	} {
 		c.refused(api.CodeChanged, root, line, body, older...)
 		c.refused(api.CodeInvalidRequest, root, line, body, api.PassHeader, "0")

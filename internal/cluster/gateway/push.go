@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -18,11 +19,12 @@ func (c *call) pushOwners() ingest.Owners { return c.who.PushOwners }
 func (s *Server) push(c *call) error {
 	p := c.params()
 	wait := p.flag("wait")
-	if p.err != nil {
-		return p.err
+	pass, err := c.pass()
+	if err := cmp.Or(p.err, err); err != nil {
+		return err
 	}
 	sender := ingest.Sender{
-		Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash,
+		Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash, Pass: pass,
 		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings,
 	}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)

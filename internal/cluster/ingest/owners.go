@@ -13,6 +13,8 @@ type Sender struct {
 	Owners Owners
 	// TokenHash is set for a token that can only push, which the catalog checks.
 	TokenHash []byte
+	// Pass is the pass of copying permissions that the push belongs to, or 0.
+	Pass uint64
 	// Confirm, if set, fails once a right has ended that the catalog doesn't know of.
 	Confirm func() error
 	// Settings checks those of a header, and returns them as the catalog takes them. It must be set if a header may have any.

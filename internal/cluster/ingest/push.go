@@ -178,7 +178,7 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	if p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
 		cmd.Growth = &p.growth.bound
 	}
-	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
+	cmd.UnchangedSince, cmd.ByToken, cmd.Pass = p.before.Head, p.sender.TokenHash, p.sender.Pass
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
