@@ -53,7 +53,7 @@ A one-core gateway got 400 searches and 1,500 pushes a second for 10 s, on an id
 **The wrong guess** was that a step's median would hide a garbage collection. One lasts 60 to 180 ms there, so it halved the ceiling, the line grew, and the next collection had more stacks to scan.
 
 **Not explained.** At 3,000 pushes a second, one run of three refused or cut short 39% of the flood's searches. The other two failed none, at 731 and 988 pushes a second. The client then has 10,000 requests open on three cores.
-On another machine the same failure came with a client that stalled and then sent its searches in a burst, while the gateway's core was three quarters busy. With more cores for the client, this commit and 1b70382 both failed none, at 900 to 1,020.
+On another machine the same failure came with a client that stalled and then sent its searches in a burst, while the gateway's core was three quarters busy. With more cores for the client, one run of this design failed none at 936 pushes a second, and two of 1b70382 none at 909 and 1,017.
 
 ## A returning twin
 

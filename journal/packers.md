@@ -61,3 +61,15 @@ All shared five busy cores, so CPU time is the measure, and it is about twice an
 
 Settings ride only on the push that creates the repository. On a later push they would need an embargo, and a wait for searches to see them. Ignoring them there would show the files to other readers than the sender named, so that is refused.
 The loader's ids could have been cached in gateways instead, but a blob that had died would then have been accepted for some seconds.
+
+## On real machines
+
+One import of 40,000 repositories went from 3 clients through 8 gateways and Garage to 1,008 shards, at 01608fa4. It was searchable in 28 s: 97,000 files and 136 unique MB a second, of a target of 240,000 files.
+At one gateway, a push spent 1.39 s on the store, of which the write was 0.86 s, then 0.63 s in the catalog, and none in line.
+The first 10 s sent 330 MB a second. That is about all that the clients' 12 cores can generate, and also what 8 gateways can write with four groups of 8 MiB each under way, so the run can't tell those from Garage's own limit.
+Letting full groups have more writes is the next thing to try.
+
+## The leader's checks
+
+Each push had its own check of the store, whose requests were merged only while they happened to overlap. The pushes of a group name the same objects, and now share one check.
+In a flood of tiny pushes the catalog's CPU for each fell from 425 and 451 µs to 359 and 318, on busy cores. Halving the time that an entry allows for each command gave nothing that could be told from the noise, and was left out.
