@@ -50,7 +50,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
 | [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
-| [stages-of-a-scan](stages-of-a-scan.md) | Where a first attempt to divide the scan is kept, and why it is out. **A record** |
+| [stages-of-a-scan](stages-of-a-scan.md) | How a scan is divided, how it finds a caller's own files, and why audits stay |
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
@@ -135,6 +135,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
 | [ordering-lists](ordering-lists.md) | How lists are ordered without sampling each, and what else made a full shard quicker or didn't |
+| [slowest-queries](slowest-queries.md) | What the slowest queries of a full shard spent their time on, and what each change gained |
 | [sights](sights.md) | How a search's time is kept from telling of private code. **Partly superseded by [dead-files](dead-files.md)** |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
