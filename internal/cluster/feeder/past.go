@@ -20,6 +20,8 @@ const (
 	pageLife = 30 * time.Second
 	// pagesPerSecond is over 20 times what the peak writes, and takes a tenth of a catalog's core.
 	pagesPerSecond, pageBurst = 5, 16
+	// One turn in fairTurnEvery is for the follower that has waited longest. That may slow those furthest behind by a quarter.
+	fairTurnEvery = 4
 	// pageTimeout outlasts an election among the catalogs.
 	pageTimeout = 5 * time.Second
 )
@@ -31,18 +33,20 @@ var errPageRead = errors.New("the page has come")
 // After a power cut that is every replica of the cluster. A stream from a catalog for each would take all of the catalogs'
 // cores, and the followers would give up and ask again for ever. So a feeder reads one page at a time, at a bounded rate,
 // and all of its followers share the pages. It reads for the one that is furthest behind, since that page serves those just
-// ahead too. A page that has been asked for is kept even if its follower has left.
+// ahead too. Some turns go by order of arrival, or a serving replica that lacks a few entries would wait for minutes behind
+// those that are being rebuilt. A page that has been asked for is kept even if its follower has left.
 type past struct {
 	// follow is the catalog client's Follow.
 	follow func(ctx context.Context, after uint64, each func([]*wire.Update) error) error
 	pace   *rate.Limiter
-	// changed fires when a page comes, or a follower stops waiting.
+	// changed fires when a page comes, or the turn to read may have passed to another follower.
 	changed wait.Signal
 
 	mu    sync.Mutex
 	pages []*page // the oldest first
-	// waiting has each waiting follower's epoch.
+	// waiting has each waiting follower's epoch, in order of arrival.
 	waiting   []uint64
+	turns     int
 	isReading bool
 }
 
@@ -92,21 +96,32 @@ func (p *past) findOrTakeTurn(restarts, epoch uint64) (found []*update, hasTurn 
 			return updates, false
 		}
 	}
-	if p.isReading || epoch != slices.Min(p.waiting) {
+	if p.isReading || epoch != p.nextToRead() {
 		return nil, false
 	}
 	p.isReading = true
+	p.turns++
 	return nil, true
 }
 
+// nextToRead returns the epoch whose turn it is. The caller holds mu.
+func (p *past) nextToRead() uint64 {
+	if p.turns%fairTurnEvery == 0 {
+		return p.waiting[0]
+	}
+	return slices.Min(p.waiting)
+}
+
 func (p *past) leave(epoch uint64, hadTurn bool) {
-	defer p.changed.Fire()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	at := slices.Index(p.waiting, epoch)
 	p.waiting = slices.Delete(p.waiting, at, at+1)
 	if hadTurn {
 		p.isReading = false
+	}
+	if !p.isReading {
+		p.changed.Fire()
 	}
 }
 

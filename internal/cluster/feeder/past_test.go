@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
@@ -131,5 +132,26 @@ func TestAPageOutlivesTheFollowerThatAskedButNotTheLogsFloor(t *testing.T) {
 		synctest.Wait()
 		_, err = followToHead(t, f, 0, catalog.head)
 		require.True(t, api.HasCode(err, api.CodeSnapshotExpired))
+	})
+}
+
+func TestFollowersThatAreFarBehindStarveNoneThatIsNearlyCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const laggards, pages = 8, 100
+		catalog := &slowCatalog{head: pages * pageUpdates}
+		f := restartedFeeder(t.Context(), t, catalog)
+		var all sync.WaitGroup
+		defer all.Wait()
+		for range laggards {
+			all.Go(func() { _, _ = followToHead(t, f, 0, catalog.head) })
+		}
+		// By then the burst is used up, so each reader pauses, and the others are back in line before its turn ends.
+		f.past.pace.SetLimit(rate.Every(4 * Silence))
+		time.Sleep(2 * pageBurst * 4 * Silence)
+
+		before := catalog.reads.Load()
+		reached, _ := followToHead(t, f, catalog.head-5, catalog.head)
+		require.Equal(t, catalog.head, reached)
+		require.LessOrEqual(t, int(catalog.reads.Load()-before), 2*fairTurnEvery, "the first fair turn may go to a laggard that came earlier")
 	})
 }
