@@ -48,3 +48,21 @@ All passed at their first try. They took 780 faults: kills, pauses, partitions, 
 | **Broken promises** | **None**, in 41,202 pages, 2,963 exports, 1,711 counts, 8,390 pushes, 3,456 abandoned writes and 1,947 reports of lag |
 | Also right | 4,129 answers just after a revocation, and 6,774 pages in a known order |
 | `spur verify` | Clean on all 16 clusters that end with it |
+
+## Damaged bytes, at 48d1130
+
+| Where | Damages | In use |
+|---|---|---|
+| A replica's segments, locations, paths and manifests | 912 | 726 |
+| A shard process's access table | 110 | 79 |
+| A catalog's database, with its list of garbage | 201 | 120 |
+| Checkpoints, of which 99 were the catalog's listings | 551 | 224 |
+| Bundles, trees and the log's archive | 537 | 286 |
+| **All** | **2,311** | **1,435** |
+
+"In use" means that a process complained of it, or was started on it. The rest were replaced or collected unread. There was **no wrong answer,
+leak or loss** in 50,200 pages and 15,900 pushes, and full replication always returned by itself. The files are kilobytes, and checkpoints and
+scrubs come every 2 seconds.
+
+With `SPUR_TEST_BINARY` naming release 3d6f28c, all of the seeds 301, 303, 305 and 307 fail. One gave an answer that lacked 400 files and wasn't
+marked partial; in the others a tree or a replica never came back.
