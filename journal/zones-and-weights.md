@@ -16,13 +16,15 @@ A zone holds at most its even share of a shard's replicas, rounded up. The rule 
 | Which replica leaves in a move | The fullest of those whose place the receiver may take | The fullest: with two zones, half of all moves were impossible. |
 | Zones of unequal size | After four machines of a zone find nothing to take, the round passes over the rest. | Trying each: the small zone stays fuller for good, so every round would look at every shard for every process. |
 
-With two replicas in three zones, `TestTheZoneWithBothLeaders…` takes the zone that leads both etcd and the catalog. On three busy cores:
+With two replicas in three zones, `TestTheZoneWithBothLeaders…` takes the zone that leads both etcd and the catalog. It logs these times, and asserts none. These are four runs on three cores:
 
 | The zone is | First complete answer | Push acknowledged | Push found |
 |---|---|---|---|
-| killed | 0.3 s | 2.4 s | 2.6 s |
-| paused | 0.1 s | 1.6 s | 2.0 s |
-| cut off | 0.1 s | 1.7 s | 1.9 s |
+| killed | 0.1 to 0.3 s | 1.7 to 2.4 s | 1.9 to 2.6 s |
+| paused | 0.1 s at most | 1.6 to 1.8 s | 1.9 to 2.6 s |
+| cut off | 0.1 s at most | 1.7 to 2.7 s | 1.9 to 3.0 s |
+
+A fifth run shared those cores with two other clusters, on a machine whose load was 150. Its paused zone cost a push **5.9 s**, which misses the goal of 5 s. The cause wasn't found.
 
 ### Gateways don't prefer their own zone
 
