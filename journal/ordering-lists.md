@@ -65,3 +65,7 @@ The indexer wasn't changed. A shard process took 61 s of one core for 429 MB. Wr
 
 The tests of sights count work, and gained guesses at a gram that is asked about last. `BenchmarkGuesses` puts a clock to the same guesses. At 722cd594, over 300 turns each, the median gap between a right and a wrong one was at most 10 µs, in a query of 1,200 µs, and under 3 µs for 64 of 68.
 Two wrong guesses differed by up to 4 µs. At d26cf91 the largest gap was 5 µs, without the new guess.
+
+Asking the processor for each term's first lists ahead of time was a way to magnify a gap, since it isn't counted as work and each term asks anew. With 75 copies of an alternation of 16 words,
+one private file made a right guess 12 µs slower than a wrong one, and 400 files 19 µs. At 1b70382 neither was over 2 µs. Now only a query of up to four terms asks ahead, and both gaps are 0.3 µs.
+Those are a stranger's medians over 600 turns. Only the benchmark shows this kind of leak.

@@ -17,6 +17,10 @@ import (
 // mostPreloaded pairs of a term and a part fit the processor's cache. A query with more isn't slow for its waits.
 const mostPreloaded = 256
 
+// mostPreloadedTerms covers what people type. A list takes a little longer to ask for if hidden files are in it, and each
+// term asks anew, so a query of many could magnify that.
+const mostPreloadedTerms = 4
+
 // preloadHeaders asks for what any request reads of its shards.
 func (r *request) preloadHeaders() {
 	for _, s := range r.shards {
@@ -62,7 +66,8 @@ func (r *request) preloadHeaders() {
 
 // preloadTerms asks for the lists that choosing some shards' covers reads first. A scope often spares it them.
 func (r *request) preloadTerms(shards []*shardView) {
-	if r.err != nil || r.Root.Op == query.And && slices.ContainsFunc(r.Root.Kids, r.isScope) {
+	hasScope := r.Root.Op == query.And && slices.ContainsFunc(r.Root.Kids, r.isScope)
+	if r.err != nil || hasScope || len(r.lineTerms) > mostPreloadedTerms {
 		return
 	}
 	left := mostPreloaded
@@ -90,7 +95,7 @@ func (r *request) preload(isSure bool) {
 
 // preloadNames asks for a class's lists in some of a shard's contents.
 func (s *shardView) preloadNames(class rank.Class, sources []source) {
-	if len(sources)*len(s.termsOf[class]) > mostPreloaded {
+	if terms := len(s.termsOf[class]); terms > mostPreloadedTerms || len(sources)*terms > mostPreloaded {
 		return
 	}
 	for _, src := range sources {

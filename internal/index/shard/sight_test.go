@@ -71,6 +71,7 @@ func guesses() map[string]string {
 	return map[string]string{
 		"one word":                guessed.word,
 		"a repeated word":         anyOf("%s", repeated(guessed.word)),
+		"a repeated alternation":  anyOf("content:/%s/", repeated(strings.Join(parts[:16], "|"))[:terms/2]),
 		"words":                   anyOf("content:%s", parts),
 		"regexes":                 anyOf(`/%s\s*\d/`, parts),
 		"lines":                   anyOf(`/%s\n/`, parts),
