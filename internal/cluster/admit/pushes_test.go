@@ -61,8 +61,8 @@ func TestNoSearchIsHeldBackForPushesThatFillTheCores(t *testing.T) {
 func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
 	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
 	require.InDelta(t, leastPushesPerCore, perSecond, 1)
-	require.Greater(t, heldBack, pushesEnd)
-	require.Less(t, heldBack, 1500*time.Millisecond)
+	require.Greater(t, heldBack, 700*time.Millisecond, "pushes first get the time to give way, and to end")
+	require.Less(t, heldBack, 1400*time.Millisecond)
 }
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {

@@ -28,6 +28,7 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"a load merges its like-sized parts":   {files(0, gb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb), 0, 1},
 		"after a load, all becomes one":        {[]weight{{size: 200 * mb, onDisk: true, madeWhileBusy: true}, {size: kb, onDisk: true}}, 6 * time.Second, 0},
 		"with what is in memory, once idle":    {[]weight{{size: 200 * mb, onDisk: true, madeWhileBusy: true}, {size: kb}}, idleAfter, 0},
+		"and no sooner":                        {[]weight{{size: 200 * mb, onDisk: true, madeWhileBusy: true}, {size: kb}}, 6 * time.Second, 2},
 		"but a pause in a trickle is no cause": {[]weight{{size: mb, age: day, onDisk: true, madeWhileBusy: true}, {size: mb}}, 6 * time.Second, 2},
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
 		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 20*mb, 10*mb), 0, 1},
