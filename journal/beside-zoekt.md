@@ -68,3 +68,26 @@ halve the CPU of a large shard, but these queries have no filters, and most of t
 
 **Indexing** now also finds definitions, words, marks, shapes and capitals. Of the shard's 37 s, writing lists takes 25%, compressing 19%, grams 8%,
 the refining slots 8%, classifying 6% and words 4%. The gateway takes 9.7 s, about half of it in zstd. Nothing was changed for it.
+
+## Against earlier versions
+
+On one small shard, d69715c is level with the release 8a4a678 on eight cores and **slower on one**, and it is **slower than the release 3d6f28c**. On [a cluster](../docs/performance/cluster.md#beside-3d6f28c) it is the quicker.
+Since 3d6f28c a search [ranks by definitions and words](../docs/performance/ranking.md), and checks every read. 1b9c769 is the first commit that could search.
+
+For each row, the two versions take turns, three runs each, on a fresh 32-vCPU AMD EPYC VM that runs nothing else (load average 3 to 10).
+d69715c's `spur-lab` drives both with 16 clients, on a generated corpus of 170 MB. `SPUR` is a script that runs that commit's `spur` under `taskset -c 0-7`.
+
+    taskset -c 8-31 spur-lab bench self SPUR --duration 6s -- --shards 1 --nodes 1 --replicas 1
+
+Medians, with ranges:
+
+| Earlier version | Queries a second: earlier | d69715c | Gain | ms of CPU a query: earlier | d69715c | p99 wait in ms: earlier | d69715c |
+|---|---|---|---|---|---|---|---|
+| 8a4a678 | 4,061 (3,951-4,978) | 4,135 (3,904-4,900) | 1.0x | 1.53 (1.23-1.54) | 1.51 (1.31-1.60) | 14.4 (11.3-14.9) | 13.4 (11.9-14.3) |
+| The same with `taskset -c 0` and `--repos 800` | 1,273 (1,054-1,358) | 1,059 (972-1,108) | **0.83x** | 0.79 (0.73-0.95) | 0.94 (0.90-1.03) | 37 (34-44) | **59** (52-62) |
+| 3d6f28c | 5,661 (5,306-6,271) | 4,419 (4,388-4,491) | **0.78x** | 1.12 (0.98-1.21) | 1.51 (1.48-1.53) | 8.7 (8.1-9.5) | **12.9** (12.7-13.0) |
+| 1b9c769 | 2,862 (2,712-2,987) | 4,675 (4,401-4,935) | 1.6x | 2.27 (2.17-2.40) | 1.48 (1.38-1.56) | 14.6 (14.0-15.5) | 12.4 (12.2-13.5) |
+
+The VM's host is shared, and was busiest during the first row.
+
+This times pages from one small shard, with a warm cache. It leaves out pushes during the searches, fan-out to many shards, the network, exports and real code.

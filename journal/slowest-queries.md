@@ -28,6 +28,7 @@ None changes a format, or takes more disk or merging. A request's scratch space 
 
 - **Preloading.** Getting to a list takes four reads of memory, each of which needs the one before. A request now takes each step for all its segments together, with the processor's prefetch instruction.
   In `BenchmarkSmallShards`, a call that finds nothing in four shards went from 150 to 137 µs by that alone. The same call takes about 40% of that when it is repeated at once, so most of it is still misses, of code too.
+  At first it did so for any number of terms. A list with hidden blocks takes a little longer to ask for, and 75 copies of an alternation magnified that to 12 µs for one private file. It now stops at four terms (3bfee9bb).
   Huge pages for the heap gave 14 and 22% more, and for the tables alone 4%. [Shard processes now ask for them](cost-of-a-shard-process.md).
 - **Vectors.** Decoding and intersecting were a quarter of the profile. With AVX-512 it pays to decode a stretch for one value in 16, where it was one in 3. The gain is small, since what remains is the wait for the lists' bytes.
 - **Samples.** A scan that its budget stopped sampled 256 files to estimate the rest, and one with no hit counted 300 for its hints. Those were 13% of the mean profile, and a quarter of the slowest queries'. The gateway adds 2,000 of each together.
