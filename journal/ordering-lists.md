@@ -68,4 +68,4 @@ Two wrong guesses differed by up to 4 µs. At d26cf91 the largest gap was 5 µs,
 
 Asking the processor for each term's first lists ahead of time was a way to magnify a gap, since it isn't counted as work and each term asks anew. With 75 copies of an alternation of 16 words,
 one private file made a right guess 12 µs slower than a wrong one, and 400 files 19 µs. At 1b70382 neither was over 2 µs. Now only a query of up to four terms asks ahead, and both gaps are 0.3 µs.
-Those are a stranger's medians over 600 turns. Only the benchmark shows this kind of leak.
+Those are a stranger's medians over 600 turns. Four copies still show 0.7 and 1.8 µs, where 1b70382 showed none and 0.6. Only the benchmark shows this kind of leak.
