@@ -73,3 +73,8 @@ So the checker never finished its closing pass, and **this run says nothing abou
 - Repeat the power cut, with the checker. Replicas will then read their slices from the store all at once, which may be the next limit.
 - Record each gateway's stolen time beside each trial, and run the peak three times.
 - Five times the searches, dead pairs and the large corpus weren't tried.
+
+## The second question
+
+**With the shared reader, does that same cluster come back from a power cut, and does the checker find every acknowledged push?** One machine can't drop unsynced writes on every disk at once, nor show what 2,016 replicas' reads do to Garage on 14 hosts.
+The test that failed is repeated with the same machines, corpus, load and faults.
