@@ -84,5 +84,5 @@ Those figures were calculated, and far too low: see [what dead files cost](dead-
 |---|---|
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
 | That a readable file has some unreadable copy, which moves it to another partition and adds a location to step over | 2 to 4 µs of counted work in 660 to 1,500, for a query that visits every file. No other guess of the tests showed it |
-| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 1.5 ns a block. With 3,000 hidden files that all have a word, 150 parts of it or `symbol:` took a member 153 µs longer at d26cf91, and 90 at 1b70382. A list that is a bitmap is now masked before it is decoded, which leaves 10 µs. With 400 such files the lists aren't bitmaps, and the gap is 15 µs, so in a large segment it still grows with their number. Only padding every read would close it |
+| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 1.5 ns a block. With 3,000 hidden files that all have a word, 150 parts of it or `symbol:` took a member 153 µs longer at d26cf91, and 90 at 1b70382. A list that is a bitmap is now masked before it is decoded, which leaves 10 µs. With 400 such files the lists aren't bitmaps, and the gap is 15 µs, so in a large segment it still grows with their number. Only padding every read would close it. A guess at the name of such a repository or its owner takes 9 µs longer, and took 16 |
 | How much is stored | |

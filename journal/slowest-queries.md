@@ -46,6 +46,11 @@ That took only 5% off the mean wait (2.66 to 2.52 ms, one run side by side), and
 
 The count of reads didn't change. It is 6.3 after 12,000 other queries, 5.7 after 25,000 and 4.9 after 100,000, so the cache is still learning long after it is full.
 
+## Leaks
+
+At 9ce03023, over 300 turns of each of `BenchmarkGuesses`, a few private or removed files changed the median by at most 5.5 µs, and by under 3 for 69 of 72 guesses. Two wrong guesses differed by up to 27 µs.
+[Hundreds or thousands of hidden files](sights.md#what-remains) still show, by up to 11 µs in that run.
+
 ## What didn't pay
 
 | Idea | Commit | Result |
