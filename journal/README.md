@@ -108,6 +108,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [s3-client](s3-client.md) | How a small S3 store is used safely, and the hedge that lost data |
 | [cluster-of-3d6f28c](cluster-of-3d6f28c.md) | What the first release did on 2,000 shards. **A record** |
 | [faults-at-d69715c](faults-at-d69715c.md) | What hundreds of overlapping faults did to that commit. **A record** |
+| [cluster-of-188](cluster-of-188.md) | The peak, faults, sick hosts and a projection to 20 TB, before gateways owned ranges. **A record** |
+| [scenarios-before-d26cf91](scenarios-before-d26cf91.md) | Floods, refusals, bursts and shared blobs, as they were last measured. **A record** |
 | [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak. **A record** |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals. **Partly superseded by [healing-deletes-nothing](healing-deletes-nothing.md)** |

@@ -94,3 +94,22 @@ No one change would halve it.
 - A result is cut at 32 MiB, with the reason `lines`, and nothing continues it. An export has the rest.
 - The wait for a shared text isn't first come, first served.
 - A file view's disk reads aren't on its meter.
+
+## The whole run
+
+One run of a build just before 96ce5c9, with the cluster on 4 cores of a 32-vCPU AMD EPYC VM, at a load average of 15 to 23. The cases run in this order, and each starts with what the push and the
+earlier ones left, so the peak says more than the growth. Memory is resident bytes that no file backs.
+
+| 50 at once | Growth, MB | Peak of any process, MB | Last answer began, s |
+|---|---|---|---|
+| Search, 1 MB files | 53 | 466 | 0.74 |
+| Search, 100 MB | 73 | 399 | 0.48 |
+| Multi-line search, 100 MB | 108 | 462 | 0.66 |
+| Search, one line | 105 | 453 | 0.43 |
+| Export, 100 MB | 78 | 526 | 0.05 |
+| Multi-line export, 100 MB | 62 | 428 | 0.25 |
+| Download, 100 MB | 17 | 433 | 0.06 |
+| Download, one line | 93 | 419 | 0.11 |
+| Count, one line | 105 | 432 | 0.47 |
+| Multi-line search, eight different files of 100 MB | 282 | 714 | 2.2 |
+| Upload of one 100 MB file to 50 repositories | 628 | 981 | 17.2 |

@@ -71,7 +71,7 @@ the refining slots 8%, classifying 6% and words 4%. The gateway takes 9.7 s, abo
 
 ## Against earlier versions
 
-On one small shard, d69715c is level with the release 8a4a678 on eight cores and **slower on one**, and it is **slower than the release 3d6f28c**. On [a cluster](../docs/performance/cluster.md#beside-3d6f28c) it is the quicker.
+On one small shard, d69715c is level with the release 8a4a678 on eight cores and **slower on one**, and it is **slower than the release 3d6f28c**. On [a cluster](cluster-of-188.md#beside-3d6f28c) it is the quicker.
 Since 3d6f28c a search [ranks by definitions and words](../docs/performance/ranking.md), and checks every read. 1b9c769 is the first commit that could search.
 
 For each row, the two versions take turns, three runs each, on a fresh 32-vCPU AMD EPYC VM that runs nothing else (load average 3 to 10).

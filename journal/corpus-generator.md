@@ -66,3 +66,20 @@ which costs a read a repository and needs no file of progress that could be wron
   the limit. It now uses 128. If that figure is well over 100%, the overload phase proves less than it says.
 - A scan with Go's regexp takes about 42 minutes of CPU for the 200 queries on 1 GB, too slow to check fresh queries on every run. By default it skips lines that lack a
   literal which the regex plainly requires. That rule shares no code with the planner, and a test holds it equal to the full scan. On the real repositories both find the same 1,564,656 lines.
+
+## Each class, on real and generated code
+
+[The manual](../docs/performance/corpus.md#against-real-code) has the corpora and the commands. Ordinary queries are sampled from each corpus by the same rules. The weak ones are the same 11 for both. This is the shard process's CPU
+for a page of 100 files, from one run of each; the other processes' cost doesn't depend on the text, and would hide a difference.
+
+| Class, in ms | Real | Generated | Difference |
+|---|---|---|---|
+| Rare identifier | 0.50 | 0.42 | -16% |
+| Common identifier | 1.43 | 2.67 | **+86%, a miss** |
+| Phrase | 0.41 | 0.45 | +9% |
+| Absent | 0.16 | 0.17 | +5% |
+| 3 or 4 letters | 1.52 | 1.43 | -6% |
+| Strong regex | 0.55 | 0.45 | -18% |
+| Alternation | 3.19 | 3.82 | +20% |
+| Weak regex | 1.77 | 1.91 | +8% |
+| Regex with no trigram | 100 | 72 | -28% |

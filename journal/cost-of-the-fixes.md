@@ -1,6 +1,6 @@
 # What the fixes after 688d9fc cost
 
-Each row is a commit, timed against 688d9fc three times in turn, by [this method](../docs/performance/fixes.md#method). The commits lie on one line, so each includes those above it,
+Each row is a commit, timed against 688d9fc three times in turn, by [this method](#method). The commits lie on one line, so each includes those above it,
 and a row's cost is its difference from the row before. The fixes within a row weren't timed apart. Every run is given, with 688d9fc's beside it in parentheses.
 
 | Commit | Adds | Search p50, ms | Search p99, ms | Push p50, ms | Push p99, ms | CPU, s |
@@ -27,3 +27,25 @@ The prototype had cost a plain search 1 to 8% on a shard that took no pushes.
 
 At fc32b09 the p99 of a change of access was 177, 140 and 166 ms (120, 112, 87), and the p50 until a push is searchable 200, 167 and 203 ms (164, 185, 148).
 These runs used a store in a folder. On S3, each look at the marker is one more round trip before a push is acknowledged.
+
+## In all
+
+| Three runs each, in turn | 688d9fc | 30b5e7c |
+|---|---|---|
+| A search, p50 | 4.5, 3.4, 3.4 ms | 7.4, 6.0, 7.0 ms |
+| A search, p99 | 32, 23, 24 ms | 34, 28, 32 ms |
+| A push is acknowledged, p50 | 67, 61, 61 ms | 88, 83, 87 ms |
+| A push is acknowledged, p99 | 150, 142, 135 ms | 171, 152, 167 ms |
+| A push is searchable, p50 | 186, 158, 191 ms | 210, 177, 218 ms |
+| A change of access, p99 | 120, 97, 99 ms | 128, 129, 209 ms |
+| CPU for the run, with its load generator | 297, 244, 244 s | 340, 301, 324 s |
+
+Hiding private code from a search's time then also cost a shard 10 to 40 ns for each private file that the caller could read.
+
+## Method
+
+One otherwise idle machine with 32 AMD EPYC cores ran a small cluster and its load. The shards are tiny, so a full one may differ.
+
+    spur up --data DIR --catalogs 3 --etcd-members 3 --gateways 2 --shards 16 &
+    spur-lab corpus load --server http://127.0.0.1:7070 --data DIR --repos 500
+    spur-lab load --server http://127.0.0.1:7070 --data DIR --duration 20s --searches 400 --pushes 200

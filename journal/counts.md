@@ -54,3 +54,26 @@ reader list instead: the caller's lists, then the public ones. The price is that
 
 The clients write CSV from the export's lines; the server doesn't. CSV has no place for a closing line, so a download that was cut off would look
 whole. The cost is one short writer in Go and one in JavaScript. Quotes don't stop a spreadsheet from running `=…` or turning the commit `1e5` into a number, so such cells get an apostrophe.
+
+## Commands at b9e9777
+
+The cluster is that of [the manual](../docs/performance/counts.md).
+
+### A migration
+
+Three runs of each command, on that cluster and on one with `--repos 1200`, on the same shared machine.
+
+| | 1,200 repositories | 12,000 |
+|---|---|---|
+| Matching files | 6,194 | 43,749 |
+| `spur count --by repo -w errors.New` | 0.09 to 0.11 s | 0.10 to 0.14 s |
+| `spur export --csv -w errors.New` | 0.24 to 0.25 s, for 23,749 rows | 0.76 to 0.84 s, for 154,461 rows |
+
+### A user's repositories
+
+As the user `u7`, on 8 shards, with `corpus load --mean-files 3`, on the same machine at a load average of about 150.
+
+| | 1,200 repositories | 12,000 |
+|---|---|---|
+| `GET readable?limit=100` | 2.2 to 2.8 ms | 2.5 to 4.7 ms |
+| `spur repo list` | 0.07 to 0.10 s, for 1,063 | 0.38 to 0.60 s, for 10,590 |

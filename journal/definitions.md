@@ -79,3 +79,16 @@ backquotes, or with both `/*` and a backquote.
 
 C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
 interface, pure virtual functions and Rust's `extern` blocks, which are prototypes. Namespaces and packages, which every file repeats.
+
+## Why Spur and Ctags disagree
+
+These are of [the fresh and the large set](../docs/performance/ranking.md#definitions). The causes below are model-labelled, from random samples of 5 to 40 disagreements each. `--examples` prints them.
+
+| Disagreement | Cause |
+|---|---|
+| TypeScript, not agreed | Ctags overlooks them. [TypeScript's own parser confirms](definitions.md#two-versions-of-the-judge) 2,904 of the fresh set's 2,907 |
+| JavaScript and Kotlin, not agreed | Real definitions that Ctags overlooks: in bundled or minified files, after it has lost its place, and Kotlin's names in backquotes |
+| JavaScript, not found | Uses and imports that Ctags takes for definitions. Spur leaves out callbacks of one expression, and misses names with escapes |
+| Shell, not found | Shell, awk, C and prose inside quotes and here-documents. Spur does miss a function that is defined inside `"$(…)"` |
+| Ruby, not found | Ctags reads code inside strings, and ruby/ruby's `bootstraptest` has 60,000 such methods. Without that folder 94.0% are found. Ctags also takes `NAME => value` and `NAME == value` for constants |
+| C++'s globals, not found | Ctags takes the local variables of `TEST_CASE("…") {` for globals |

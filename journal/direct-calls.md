@@ -24,7 +24,7 @@ The log goes in ticks, with its slices inside, and one report answers a tick. A 
 
 ## On 190 shard machines
 
-These are single runs at the peak, on a cluster like that of [cluster.md](../docs/performance/cluster.md), with 5 gateways unless it says otherwise. A range is of the two clients.
+These are single runs at the peak, on a cluster like that of [the later runs](cluster-of-188.md), with 5 gateways unless it says otherwise. A range is of the two clients.
 The content grew from 14 GB to nearly 30 as they went, so later rows had more to search. The rows marked * were temporary switches, and have no commit.
 
 | Version | Seconds | p50, ms | p99 | Acknowledged, p99 | A shard process's cores |
@@ -92,7 +92,7 @@ Twins stalled on different pushes, so neither could answer. With upkeep in order
 
 ## Three times the pushes
 
-This [fails searches](../docs/performance/cluster.md#above-the-peak), and isn't mended. At 1,500 pushes a second:
+This [fails searches](cluster-of-188.md#above-the-peak), and isn't mended. At 1,500 pushes a second:
 
 - The two slowest gateways' machines were 87 and 94% busy, and the median shard process used only 0.34 cores.
 - A shard process's messages for pushes rose from 18 a second to 48, and the calls that a gateway serves from 150 to 1,650. Probably slices miss their tick's wait of 50 ms, and each process then asks for its own. That is overload making more work.

@@ -4,7 +4,7 @@ These runs were the last check of that commit, on a large cluster and on one mac
 
 ## Overlapping faults on 188 shard machines
 
-This is d69715c on [the cluster](../docs/performance/cluster.md#setup), loaded with `--repos 50000`, in one run of 10 minutes. Both clients played the peak and checked [the promises](../docs/promises.md):
+This is d69715c on [the cluster](cluster-of-188.md#setup), loaded with `--repos 50000`, in one run of 10 minutes. Both clients played the peak and checked [the promises](../docs/promises.md):
 
     spur-lab load --server URLS --duration 600s --weak 0.05 --part I/2 --out run &
     spur-lab check --server URLS --searchers 2 --duration 600s --snapshot-age 1m --settle 150s --seed 9321   # the other: --seed 9322 --starved

@@ -10,7 +10,7 @@ window, which meanwhile shrank because searches were slow.
 
 ## Options
 
-Each row is one run of `spur-lab scenario weak`, set up as in [the manual](../docs/performance/scale-failures.md). Other load varied, and so did the rate, so
+Each row is one run of `spur-lab scenario weak`, set up as in [the later runs](scenarios-before-d26cf91.md#weak-regexes-and-overload). Other load varied, and so did the rate, so
 the rows show a direction and no more.
 
 | Heavy pages | Searches/s | Ordinary p99, ms: before, with weak ones | Ordinary searches given 429 | Commit |

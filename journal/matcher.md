@@ -35,3 +35,19 @@ bytes compared as well, and a test stops each kind of search. `MatchPath` has no
 compared too, on 2,001 real files: 22,795 matches, no difference.
 
 **Left slow.** A regex with no literal runs at about 500 MB/s, which is the latency of one table load for each byte.
+
+## Rates at 5cfb6d2
+
+Blocks are searched at these rates, on one core, with case ignored and every line and range built:
+
+| Query | Spur, MB/s | Go's `regexp`, MB/s | Parse, plan and compile |
+|---|---|---|---|
+| `concatenatedModuleInfo` | 9,700 | 47 | 3 µs |
+| `return` | 3,300 | 58 | 2 µs |
+| four identifiers joined by `\|` | 7,400 | 21 | 11 µs |
+| `/\w+Error\(/` | 5,700 | 28 | 7 µs |
+| `/\d{4}-\d{2}-\d{2}/` | 5,400 | 57 | 196 µs |
+| `/\b[0-9a-f]{40}\b/` | 630 | 79 | 9 µs |
+
+From `go test -run - -bench . ./internal/search/match`, on the source of `net/http` and a busy 32-vCPU AMD EPYC VM, at 5cfb6d2.
+A regex takes another 17 to 47 µs at its first candidate. Without AVX2 the rates were 450 to 1,000 MB/s, on 3d6f28c.

@@ -28,7 +28,7 @@ No threshold is needed: in a crowd, those who press least stay in front. That re
 
 ## What was tried
 
-Set up as in [the manual](../docs/performance/scale-failures.md), one to three runs each, on several VMs of one kind. A p99 can be off by half. Only the rows with a commit were kept.
+Set up as in [the later runs](scenarios-before-d26cf91.md#weak-regexes-and-overload), one to three runs each, on several VMs of one kind. A p99 can be off by half. Only the rows with a commit were kept.
 
 | | One flooder | 200 users | 2,000 addresses | At 3x capacity | |
 |---|---|---|---|---|---|

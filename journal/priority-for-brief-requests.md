@@ -47,7 +47,7 @@ a repository from a new member of its team, which happens when shards lag this f
 
 These rules are replaced by [pressure](pressure.md).
 
-Each column is `spur-lab scenario` on 8 cores, set up as in [the manual](../docs/performance/scale-failures.md), with phases of 3 to 5 s. Each has the changes before it, and other work landed between them.
+Each column is `spur-lab scenario` on 8 cores, set up as in [the later runs](scenarios-before-d26cf91.md#weak-regexes-and-overload), with phases of 3 to 5 s. Each has the changes before it, and other work landed between them.
 
 | | 9dd48c6, 2 or 3 runs | 472f014, 1 or 2 | 3440c17, 3 | 4075282, 3 |
 |---|---|---|---|---|

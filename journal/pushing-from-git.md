@@ -60,3 +60,16 @@ log file. The next attempt takes recently written files as they come, under a co
 go-enry's package of tables, which builds 16 MB of maps and compiles some 600 regexes before `main`; etcd, gRPC and
 the rest take under 1 ms each. `GOGC=off` halved the user CPU, but took only 10 ms off the wait. The cures are a fork of those tables or
 a second binary. Neither was worth 40 ms.
+
+## An earlier release's speed
+
+Measured with an earlier release, three times on a 32-vCPU Intel Xeon VM, shared with other load, against `spur up` with its defaults:
+
+| Command | Input | Time | Peak memory |
+|---|---|---|---|
+| `spur push DIR` | 14 repositories: 121,393 files, 1 GB | 2.4 to 3.6 s | 210 MB |
+| `spur push --wait DIR` | 500 repositories of one file | 2.2 to 2.8 s | 110 MB |
+| `spur push REPO` | 1,000,000 small files | 5.3 to 5.7 s | 160 MB |
+| `spur push --wait REPO` | One changed file among those | 0.1 s | 65 MB |
+
+Without `--repo`, a work tree is also searched for the repositories inside it, which takes longer the more files it has.

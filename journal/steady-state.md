@@ -26,7 +26,7 @@ Spreading the work makes the median entry longer, so some of it was removed too:
 A burst was a second cause of long entries: 1,000 commands and 2,000 pushes to publish were allowed. The limit is now 64 of each. A fixed 64 would carry only 160 pushes a second
 on an etcd that takes 400 ms, so it grows with the time of an append.
 
-Before this, one run at the peak had a p50 of 3.0 ms and a p99 of 13, or 21 while catching up. [Today's figures](../docs/performance/catalog.md#the-length-of-an-entry) are about half of those at p99, and the median is level.
+Before this, one run at the peak had a p50 of 3.0 ms and a p99 of 13, or 21 while catching up. [The later figures](#entries-at-fc460bd) are about half of those at p99, and the median is level.
 At three times the peak p99 was 44 ms, and **the backlog grew**: a horizon that was 80 s behind was 88 s behind two minutes later. What makes the few entries of 15 to 30 ms is not known. These turned out not to matter:
 
 - **The collector's pauses** were under 0.4 ms, and Pebble never stalled a write, though the benchmark writes several times faster than the peak.
@@ -87,3 +87,40 @@ One real catalog with the default ages ran for 44 hours on a virtual clock, with
 | Checkpoints, MB | 80 | 173 | 319 | 302 | 579 | 580 |
 
 The archive stayed under 5 MB. A real `spur up` with short ages showed the same rise and fall for half an hour. A flush before each checkpoint would probably save most of it, for more compactions in a large catalog. It wasn't made.
+
+## The steady state on one machine
+
+    spur up --data DIR --shards 24 --nodes 2 --replicas 1 --gateways 2 --snapshot-age 15s --object-age 60s --checkpoint-every 10s
+    spur-lab corpus load --data DIR --server URL --repos 2000 --mean-files 15
+    spur-lab load --data DIR --server URL --duration 480s --pushes 80 --searches 2 --access-changes 5
+
+This is one run of fc460bd, with a folder as the store, on three cores of a 32-vCPU AMD EPYC VM with a load average of 7 to 29. **It is a sixth of the peak's pushes,** as
+200 a second were too many for those cores. [The metrics](../docs/monitoring.md#does-upkeep-keep-up) and the folders were read every 30 s.
+
+| After | 2 minutes | 4 | 6 | 8 |
+|---|---|---|---|---|
+| Entries in the log, past its floor | 4,382 | 4,625 | 4,498 | 5,303 |
+| etcd's bytes in use, of a file that stayed at 2.2 MB | 0.8 MB | 1.3 | 1.2 | 0.9 |
+| The catalog's sorted files | 1.8 MB | 2.2 | 2.2 | 2.4 |
+| Bundles, trees and parts of checkpoints in the store | 2,328 | 2,552 | 2,646 | 2,511 |
+| Objects deleted so far | 1,109 | 4,086 | 7,225 | 10,468 |
+| The store's bytes ÷ those of the shards' disks, which grew from 379 MB to 947 | 2.3 | 2.2 | 2.3 | 2.3 |
+
+The log was never over 6,003 entries, or 12 turns. Pushes were acknowledged in 254 ms at p99, and searchable in 395 ms.
+
+## Entries at fc460bd
+
+The real state and leader run on a virtual clock, with 2,000 shards and an entry every 60 ms. Beside the pushes there are 67 checkpoints a second, changes of access and
+collection, and all horizons move. An export then holds them for a minute, and they catch up. Times are the CPU of the thread that applies.
+
+This is fc460bd, on three cores of a 32-vCPU AMD EPYC VM with a load average of 10 to 15. A core's speed varied about twofold, so a range is of two runs.
+
+| ms | p50 | p99 | Longest |
+|---|---|---|---|
+| 500 pushes a second | 2.6 | 5.2 to 6.1 | 7 to 14 |
+| The same, catching up | 3.1 to 5.7 | 6.8 to 11 | 19 to 30 |
+| 1,500 pushes a second | 13 | 25 | 36 |
+| The same, catching up | 17 | 32 | 50 |
+
+**The aim of 10 ms for the longest entry is missed.** At 1,500 a second the benchmark's entries have 90 pushes, which a catalog would split at 64. The minute's backlog is
+gone within a minute at the peak, and three quarters of it at three times the peak. The entry that accepts a force-push of 2 million files took 3 to 8 ms at the peak.

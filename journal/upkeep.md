@@ -72,10 +72,31 @@ everyone's for one shard's sake, so an alert calls an operator instead.
 
 ## A simulated year
 
-[The figures](../docs/performance/age.md#a-year-of-the-catalog) are in the manual. It found that an owner's row was never deleted; it now goes with the owner's last name.
+[The figures](#the-years-census) are below. It found that an owner's row was never deleted; it now goes with the owner's last name.
 Reading the fold for more of the kind found that all tokens that expired together were dropped in one entry, and that one unreadable tree object
 stopped each pass of repacking at the same place. My first timings were by the clock, and doubled over the year just as the machine's other load did.
 It now uses its thread's CPU time.
 
 The year also showed a `repo:` search growing from 425 to 1,092 shards after [that had been fixed](layout.md#a-repositorys-shards). The model had no files: each push
 touched seven random shards and never sent the exact set. With files, and the gateway's own rule for sending it, the figure stays between 134 and 171.
+
+## The year's census
+
+These are the two runs that [the manual](../docs/performance/age.md#a-year-of-the-catalog) describes.
+
+| On day 73, and on day 365 | 4,000 repositories | 20 M repositories |
+|---|---|---|
+| Rows of updates, chores and bundles | 4,507, 4,499 | 1,055, 1,055 |
+| Holds on objects | 14,857, 14,856 | 20,007,495, 20,007,516 |
+| Reader lists | 1,230, 1,230 | 2,001,467, 2,007,299 |
+| Owners | 488, 488 | 2,000,020, 2,000,020 |
+| Machines in the map | 1,000, 1,000 | 1,000, 1,000 |
+| Largest entry, KB | 135, 137 | 135, 136 |
+| Shards that a `repo:` search asks, mean | 134, 171 | not measured |
+
+Through the second run's year, beginning a search took 123 to 147 µs of CPU and folding a push 63 to 76 µs, with no trend, on a busy
+32-vCPU VM. The slowest entry took 411 ms. In that run, reader lists and memberships grow as owners' repositories first get readers of their own. The first shows where that ends.
+
+A repository's recorded shards are cut back to those that it occupies when they have doubled, so the mean rises and falls: 134, 158, 168, 152 and 171 in the first
+run's fifths. A push may not read all of a tree of over 500 files, and the model assumes that none does. Such a repository occupies about 440 shards
+or more, and can come to be recorded on all 2,000.

@@ -116,3 +116,23 @@ so after a keyword it must end with the name. Still missed: a message whose valu
 
 One binary file in scope made every empty answer blame it, and at any size there is one. Their text isn't stored, so nothing can tell whether they hold the word.
 Their share of the scope stands in for that. It is counted only for a `repo:`, `org:` or `path:`, whose lists bound the work.
+
+## The cost at fb61463
+
+The joined name, the phrase and the best lines were to add at most 5% to an ordinary page, and nothing to one of several words. **Several words miss that.**
+
+| One shard's CPU, against 8a4a678 | A page of 50 files, 10 lines each: ms then | Change in each run | The first 3 files without lines: ms then | Change in each run |
+|---|---|---|---|---|
+| 189 ordinary queries | 0.27 | −3%, −3%, −3% | 0.11 | −17%, −16%, −15% |
+| 200 types' names as words | 2.6 | **+12%, +51%, +10%** | 0.52 | −25%, +2%, −36% |
+| 200 pairs of words from one file | 1.4 | **+37%, +95%, +41%** | 0.19 | **+109%, +182%, +140%** |
+| 200 sentences | 4.3 | **+37%, +64%, +37%** | 1.37 | −63%, −54%, −55% |
+
+A page's lines are chosen once, however many shards there are. Each of many shards does about what the last two columns show.
+Against 441eb1f, the commit before these features, an ordinary page takes 5.0 to 5.4% more. [The section above](#what-it-cost-a-wrong-guess) says where the time goes.
+
+This is fb61463, on one core of a shared 32-vCPU AMD EPYC VM, at a load average of 7 to 31. For several words the versions took turns. For ordinary queries they shared the core at once, which
+meets the same noise. The shard holds 207 MB: celery/celery, curl/curl, eslint/eslint, facebook/rocksdb, Homebrew/brew, nestjs/nest, netty/netty, prometheus/prometheus, typeorm/typeorm and webpack/webpack.
+For an older commit, copy `bench_words_linux_test.go` into its tree.
+
+    go test ./internal/index/shard -run - -bench SeveralWords -benchtime 5x -source REPOS -dir DIR

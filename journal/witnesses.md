@@ -41,3 +41,21 @@ Most searches failed before 86dad67, and none with it. The machine was too busy 
 ## What it doesn't do
 
 Writes still take seconds while no quorum is well. An existing etcd has no witnesses, so there every read asks for the head, as before.
+
+## Before witnesses
+
+    spur-lab bench rate --server URL --data DIR --clients 1
+
+CPU a query on one shard of 1 GB of real repositories, with no pushes, in two runs of 6 s. It includes the idle heartbeat.
+This is 749bff1, with every search reading the head of etcd's log, as it still does with an existing etcd. Asking [witnesses](../docs/architecture.md#a-search) instead hasn't been measured.
+
+| | Catalog | etcd |
+|---|---|---|
+| One client | 0.36 to 0.48 ms | 0.34 to 0.44 ms |
+| At full rate (without `--clients`) | 0.10 to 0.12 ms | 0.09 to 0.10 ms |
+
+At 5cfb6d2, [the loss of etcd's leader](../docs/performance/catalog.md#losing-a-leader) stalled a search for this long, in ms (median / worst of 5):
+
+| Leader of | Killed | Paused | Cut off |
+|---|---|---|---|
+| etcd | 365 / 575 | 380 / 416 | 521 / 636 |

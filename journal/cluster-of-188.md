@@ -1,8 +1,10 @@
-# A cluster under load
+# A cluster of 188 shard machines
+
+These runs came before [owners of ranges](owners-of-ranges.md) and [one budget for pushes](one-budget-for-pushes.md). [The manual](../docs/performance/width.md) has today's figures.
 
 On 188 one-core shard machines, at 400 searches and 500 pushes a second, a search takes **28 ms at p50 and 95 ms at p99**, and none is refused.
 The goal is a p99 of 100 ms on full-size shards. Here **a shard holds 30 to 60 MB, not 10 GB**, and there are 480 of them, not 2,000.
-The only run of 2,000 shards on real machines that carried the peak was [on 3d6f28c](../../journal/cluster-of-3d6f28c.md). [One machine stands in for that width](width.md).
+The only run of 2,000 shards on real machines that carried the peak was [on 3d6f28c](cluster-of-3d6f28c.md). [One machine stands in for that width](../docs/performance/width.md).
 
 ## Setup
 
@@ -17,7 +19,7 @@ A wait runs from when its request was due, and a search that is refused or cut s
 | 3 catalogs, with etcd | 2 |
 | 10 for Garage, as `deploy/garage.toml` has it | 2 |
 
-Start each with `spur machine`, as in [operations.md](../operations.md), with `--snapshot-age 1m --object-age 3m --checkpoint-every 1m`. Then, on each of two clients:
+Start each with `spur machine`, as in [operations.md](../docs/operations.md), with `--snapshot-age 1m --object-age 3m --checkpoint-every 1m`. Then, on each of two clients:
 
     spur-lab corpus load --server URLS --repos 140000 --part I/2
     spur-lab load --server URLS --duration 900s --weak 0.05 --part I/2 --out run
@@ -39,7 +41,7 @@ No search was refused, cut short or lacked a shard, and none of the answers that
 
 Snapshots were forgotten, and checkpoints and deletes ran, all the while. But **the store was too slow for upkeep to keep up**. To spare
 acknowledgements, upkeep was held to 5 to 90 MB a second from the fourth minute. It deleted about 20 objects a second, fewer than were made, and the log's
-floor never moved, so the run **leaves out the trimming of the log**. That has [levelled off](age.md#the-steady-state-on-one-machine) only on one machine, at 80 pushes a second.
+floor never moved, so the run **leaves out the trimming of the log**. That has [levelled off](steady-state.md#the-steady-state-on-one-machine) only on one machine, at 80 pushes a second.
 
 | In the gateways, in the 13th minute, with the weak regexes | p50, ms | p99, ms |
 |---|---|---|
@@ -77,7 +79,32 @@ These followed, on the same cluster. Each is the worse client's.
 `spur-lab scenario burst`, from one client, which may itself have been overloaded, lost 3% of a run's searches to twice the searches, and was calm 5 s later.
 After three times the pushes it was not.
 
-[Under faults](faults.md) has the same cluster while its machines fail.
+## What one fault costs
+
+This is 96ce5c9 on [the cluster](#setup) of 188 shard machines, at 400 searches and 500 pushes a second.
+
+    spur-lab load --server URLS --duration 190s --weak 0.05 --part I/2 --out run
+    spur-lab report run/samples-*.csv --from T1 --to T2
+
+Each fault was made once and lasted 15 to 18 s. The figures are of ordinary searches and pushes, from both clients together, for that time and a few seconds more.
+The goal is a p99 within twice the calm one.
+
+| | p50, ms | p99, ms | Lacked shards, and said so | Acknowledged, p99 | Searchable, p99 |
+|---|---|---|---|---|---|
+| Before any fault | 29 | 81 | 0 | 1.2 s | 1.7 s |
+| 9 shard machines cut off, with no twins among them | 39 | **351**, from the first 3 s | 0 | 1.1 s | 2.0 s |
+| 200 ms added to the packets of a pair of twins | **219** | **436** | 0 | 0.7 s | 1.4 s |
+| The same, to one gateway in five | 36 | **1,181** | 2 | 3.2 s | 4.0 s |
+| A gateway killed, and started again | 33 | 123 | 3, before it had the map | 0.5 s | 1.2 s |
+| The programs of the catalog leader's machine killed | 31 | 91 | 0 | 1.8 s | 2.3 s |
+| **The whole run**, of 89,516 searches | 32 | **738** | 5 | 2.0 s | 2.6 s |
+
+No ordinary search was refused or cut short, and no answer that the load checks was wrong. One weak regex lacked 4 shards as the machines were cut off.
+Nearly every search needs one of each pair of twins, so a slow pair slows them all. The clients went on sending a fifth of their requests to the slow gateway, as a round-robin balancer would.
+
+This benchmark makes the same faults on one machine, and also slows a gateway that only feeds:
+
+    go test ./test/peak -run - -bench . -benchtime 1x -timeout 20m
 
 ## The highest rate
 
@@ -100,7 +127,7 @@ With no fault, search p99 there was 81 to 94 ms. The goal for an acknowledgement
 
 ## A projection to 20 TB
 
-This is arithmetic from one full-size replica of e3d636f, which was fresh and had no signed-in caller ([an aged one's waits are longer](shard.md#the-whole-process)), and [a model of merges](age.md), and leaves out the gateways, whose packets grow with the number of shard processes. At the peak, each of
+This is arithmetic from one full-size replica of e3d636f, which was fresh and had no signed-in caller ([an aged one's waits are longer](../docs/performance/shard.md#the-whole-process)), and [a model of merges](../docs/performance/age.md), and leaves out the gateways, whose packets grow with the number of shard processes. At the peak, each of
 4,000 replicas of 10 GB is asked about 150 times a second.
 
 | | 1,000 machines of 4 cores and 16 GB | 500 of them |
