@@ -59,6 +59,9 @@ With only eight gateways the rough form has a p50 of 35.
 
 Wide lookups of blobs, which an import makes, now go through owners too. That wasn't timed.
 
+Together with the same days' changes to pushes, three runs of 3bfee9bb give a p50 of 32 ms with searches alone and 48 to 51 at the peak, and a p99 of 83 to 87 and 127 to 131. **So the goal is still missed.**
+The one run of 475d82bb, with fewer repositories, gave 38 and 59, and 98 and 164. The two weren't run in turn. With a slow gateway the p99 is now 182 ms, where it was 417.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |
