@@ -91,3 +91,28 @@ Medians, with ranges:
 The VM's host is shared, and was busiest during the first row.
 
 This times pages from one small shard, with a warm cache. It leaves out pushes during the searches, fan-out to many shards, the network, exports and real code.
+
+## Earlier releases on 1 GB of real code
+
+`REPOS/OWNER/NAME` holds one commit each of FFmpeg, Kafka, containerd, Django, Git, Go, Moby, PostgreSQL, QEMU, Rails, Cargo and Spring Framework: 925 MB of unique content.
+Each version's whole server has **one core** of a 32-vCPU AMD EPYC VM, and e3d636f's `spur-lab` has another. The load average was 8 to 30.
+
+    taskset -c 8 spur up --data DIR --shards 1 --nodes 1 --replicas 1 --checkpoint-every 1000h
+    spur-lab shard load --server URL --data DIR --repos REPOS --forks 0 --concurrency 2
+    spur-lab bench rate REPOS --server URL --data DIR --seed SEED --duration 2s --fresh 2000      # or --export --fresh 200
+
+Pages have 100 files with their matching lines, and 16 clients ask at once. CPU is that of all processes. The three figures in a cell are for the seeds 8103, 8104 and 8105, one run each.
+
+| | e3d636f | 8a4a678 | 3d6f28c |
+|---|---|---|---|
+| A page: ms of CPU | 2.7, 2.1, 1.8 | 2.0, 1.6, 2.4 | 1.2, 0.8, 1.8 |
+| Its p50 wait, ms | 14, 9, 10 | 28, 22, 34 | 18, 12, 25 |
+| Its p99 wait, ms | **745, 636, 374** | 191, 139, 235 | 58, 38, 119 |
+| An export: ms of CPU | 27, 35, 64 | 30, 35, 61 | 21, 24, 53 |
+| Indexing and merging: s of CPU | 59 | 59 | 53 |
+| Stored, to unique content (goal 0.9) | 0.85 | 0.85 | 0.76 |
+| Segments after the load | 4 | 4 | 1 |
+
+- The VM's host is shared, and the same run's CPU varies by 30%. Two more seeds ran at a higher load average and are left out. In both, e3d636f took the most CPU and had the longest p99.
+- The core is always full here. Brief searches then go first, so the median falls and costly searches wait long.
+- These runs check that lines match, but not that answers are complete. They have no pushes, and leave out the client's side of a push.

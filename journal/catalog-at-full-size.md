@@ -53,3 +53,21 @@ and to lose. It will be needed somewhere past 2,000 files.
   the Go heap, where it counts toward the collector's target.
 - How much compaction rewrites between checkpoints over days is unknown. A minute doesn't show it.
 - No replica moves between the processes of one machine, so processes added to a cluster with only as many machines as replicas stay empty.
+
+## Waits at 3d6f28c
+
+The command and the database are in [the manual](../docs/performance/catalog.md#at-full-size). For a minute, one catalog takes 400 searches, 500 pushes and 20 changes of access a second over TLS, open loop, with
+reports from 1,000 shard processes. Users and pushed repositories are uniform, which is the worst case for caches. The
+clients are in the same process, shards are never behind, and the log is in memory, with 1 ms added to a read and 3 ms to an append.
+
+| Wait, in ms, from when the request was due | p50 | p99 |
+|---|---|---|
+| The benchmark's own timer, which the rows for requests include | 0.5 | 5.1 |
+| **Begin a search** | **1.1** | **9.5** |
+| Name a page's 50 repositories (from the call) | 0.7 | 6.2 |
+| Accept a push | 69 | 130 |
+| Push searchable | 270 | 338 |
+| Change of access in force | 185 | 221 |
+
+**Without `nice`, on this busy machine, Begin's p99 was 38 ms.** The database was in
+the page cache; a smaller machine adds a disk read for each cold row. Writes mostly wait for the 100 ms between a large cluster's entries.

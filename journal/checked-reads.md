@@ -40,7 +40,7 @@ counts no instructions. The first three rows are CPU time of `BenchmarkShard`, a
 From an empty kernel cache, three runs of the first row took 1,409 to 1,553 µs unchecked, 1,431 to 2,113 with the cache and huge
 pages, and 1,369 to 1,471 mapped and copied. Reading from disk hides the difference.
 
-[The performance page](../docs/performance/shard.md#the-cost-of-checking) has the figures for the final code.
+[The performance page](#on-a-full-replica) has the figures for the final code.
 
 ## The choice
 
@@ -72,3 +72,8 @@ A new folder gets an empty manifest before anything else. Without it, a crash be
 - It also read records into pooled buffers, which allocate under the race detector. They now go in the caller's buffer.
 - The cache first reserved its whole limit at once, which a system that doesn't overcommit would charge to every process.
 - Two runs of the same binary often differed by 20% and sometimes by far more, which is more than the effect sought. Only many short runs in turn were of use.
+
+## On a full replica
+
+In a CPU profile (`/debug/pprof/profile`) of a full replica of e3d636f with 2.2 GB of cache (load average 28), checksums take under 1%, since a page is checked once as it is read.
+Copying from the cache takes 8%, which includes the misses of the processor's cache that any first touch would have.

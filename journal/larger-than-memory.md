@@ -132,3 +132,22 @@ A cut-off needs hits, and 55% of queries have none on a shard. The model is caut
 - One export used the whole disk: beside it, a scrub and 350 MB of pushes, the p99 was 170 ms. An export now rests after its reads while searches wait for the disk.
   That made it four times slower there, and the p99 beside it and a scrub 16 ms.
 - A page counted as used again after 16 others had come in. With whole lists, one search did that by itself.
+
+## Other features, at e3d636f
+
+    spur-lab shard features --server URL [--private-repos 100000]
+
+Milliseconds over HTTP, with enough memory and one request at a time: the median and the worst for 20 common names such as `toString` and `malloc`.
+The small shard holds [925 MB](beside-zoekt.md#earlier-releases-on-1-gb-of-real-code). Each shard process has one core. One run each of e3d636f, at load averages of 23, 5 and 14.
+
+| | Full size, ten segments | One segment | Small |
+|---|---|---|---|
+| A page of 50 files | 5.7, 8.3 | 5.5, 8.2 | 4.4, 7.9 |
+| The same, for a caller with 100,000 private repositories, of which 106 have files here | | 5.7, 7.4 | |
+| Its 20th page | 5.4, 15 | 5.3, 15 | 4.7, 9.3 |
+| `symbol:` | 3.6, 5.1 | 3.7, 4.7 | 2.6, 4.5 |
+| With `repo:` of the first result | 4.3, 82 | 5.4, 80 | 3.8, 8.9 |
+| A count | 176, 592 | 288, 806 | 54, 181 |
+| A file's view | 1.8, 2.1 | 1.9, 4.1 | 1.5, 3.6 |
+
+The small shard's whole cluster, on one core, answers 2 s after a restart. Upgraded from 3d6f28c, it answers after 10 s and has indexed everything again 51 s later.

@@ -116,3 +116,8 @@ merges finish, and an export must list exactly the right repositories.
 | 10 M locations | 9.4 to 10.2 s | 653 MB | 273 MB |
 
 The gateway's figure is nearly the same for both, and includes what it kept from loading. The 10 M locations loaded and merged in 35 s.
+
+## A force-push with kills
+
+On 3d6f28c, `scenario force-push --kill` killed the gateway and then the catalog during the upload of 2 M files, and a shard process during indexing. No answer mixed two commits.
+The cluster had one gateway and one catalog, so searches failed until they restarted: 6.5% did.

@@ -58,3 +58,32 @@ its writer, as a bundle does, and other gateways ask there first. The same load 
 A repository that no gateway has seen lately still costs a read of the store. With 40 M repositories that may be half of all pushes; it has not been measured.
 
 A full push rewrites the whole tree even if it changes one file. That is 41 MB for 2 M files, beside a body of at least 200 MB.
+
+## The gateway's cost in earlier releases
+
+### The gateway's CPU
+
+    GOMAXPROCS=1 go test -run - -bench 'BenchmarkPush$' ./internal/cluster/ingest
+
+Parsing, hashing, comparing and compressing a first push of Go source, for 2,000 shards, with no network. This is 5cfb6d2, on one core of AMD EPYC.
+
+| Files | Content | CPU | Stored, as a share of the content |
+|---|---|---|---|
+| 2 | 23 KB | 0.12 ms | 0.40 |
+| 70 | 770 KB | 5.0 ms | 0.34 |
+| 7,506 | 51 MB | 350 ms | 0.33 |
+
+### A force-push
+
+    GOMAXPROCS=8 go test -run - -bench ForcePush -benchtime 1x ./internal/cluster/ingest
+
+Every file of 8 KB gets new content, and the lines come in no order. This is the gateway alone, up to the acknowledgement: bundles are
+built and then dropped. It was **measured on 3d6f28c and not since**, on Intel Xeon.
+
+| Files | Body | Time | Files a second | Peak memory |
+|---|---|---|---|---|
+| 200,000 | 1.6 GB | 3.4 s | 58,000 | 497 MB |
+| 2,000,000 | 16 GB | 35 s | 57,000 | 678 MB |
+
+By their limits, a full cache of trees adds about 120 MB, and that of slices about 160 MB. In a real cluster the store sets the
+pace: the larger push writes 5.4 GB. A single file of 100 MiB takes 4 s to be searchable, and up to 700 MB in the gateway.

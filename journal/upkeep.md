@@ -82,7 +82,11 @@ touched seven random shards and never sent the exact set. With files, and the ga
 
 ## The year's census
 
-These are the two runs that [the manual](../docs/performance/age.md#a-year-of-the-catalog) describes.
+[The manual](../docs/performance/age.md#a-year-of-the-catalog) has the commands of the two runs. The real state and leader run for 365 days of a virtual clock, with 1,000 machines and 2,000 shards. Each day has a burst of pushes, changes of
+readers and teams, tokens, new and deleted owners, three lost machines, a checkpoint of each shard, a repack and a collection. The leader changes weekly.
+
+**A real year at peak has 16 billion pushes, and neither run comes near that.** The first gives few repositories their full 400 pushes each. The second
+has half the full number of repositories, and 1,000 pushes a day; it needs 7 GB of disk. Shard processes, etcd, the store's bytes and the log's archive are left out.
 
 | On day 73, and on day 365 | 4,000 repositories | 20 M repositories |
 |---|---|---|
