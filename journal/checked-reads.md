@@ -40,7 +40,7 @@ counts no instructions. The first three rows are CPU time of `BenchmarkShard`, a
 From an empty kernel cache, three runs of the first row took 1,409 to 1,553 µs unchecked, 1,431 to 2,113 with the cache and huge
 pages, and 1,369 to 1,471 mapped and copied. Reading from disk hides the difference.
 
-[The performance page](#on-a-full-replica) has the figures for the final code.
+[The last section](#on-a-full-replica) has the figures for the final code.
 
 ## The choice
 
