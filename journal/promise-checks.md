@@ -17,7 +17,7 @@ Every node was its own process. They were killed, paused, cut off, and given old
 | dd59b8e, 3f9c9d6 and 30b5e7c | 38 | 1,002 | 245,285 | 112,097 writes | Nothing in the records. A set case found that a change of attributes needed searchable content, since mended but for damaged repositories |
 | c76b20a, then 99d088a | 13 | 290 | 71,726 | 36,026 writes | Nothing in the records, and no new bug |
 | Seven, from bc0f07d to d18afee | 26 | 537 | 92,534 | 46,258 writes | No loss, leak or wrong answer. On overloaded cores, 20 cheap searches ended with `budget` and two counts got 503. Set cases found two bugs, since mended. [The details](#the-twelfth-check) |
-| Four, from 5e0b4b27 to b741a331 | 17 | 481 | 97,044 | 42,484 writes | No loss, leak or wrong answer. One run on overloaded cores had 62 searches with `budget`, two counts with 503 and one needless gap. Reading found two bugs, since mended. [The details](#the-thirteenth-check) |
+| Five, from 5e0b4b27 to 6f35577e | 23 | 625 | 137,637 | 59,612 writes | No loss, leak or wrong answer. One run on overloaded cores had 62 searches with `budget`, two counts with 503 and one needless gap. Reading found two bugs, since mended. [The details](#the-thirteenth-check) |
 
 In the second check, some answers lacked a shard that had a sound replica: 12 on overloaded cores, 108 during recoveries, and 11 under faults of a gateway or the store. They were counted as missing, and weren't traced.
 In the third, 467 did during recoveries and 16 under a lossy or slow gateway, and none in 27 single faults. It never had free cores, and 13 cheap first pages ended with `budget`; no control was run.
@@ -31,7 +31,7 @@ The tenth had a new recorder, and calls broken only what it saw. The eleventh ra
 That oracle lets pass any inexact count, needless missing shards under overlapping faults, any damage or early 410 in a run that harms the store, and unreported lag once over 100 repositories lag.
 Other testers took the clients and the operator's tools, which these recorders don't cover. Each bug that they found has its page here.
 
-| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to b741a331 |
+| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to 6f35577e |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
 | 1 | Every returned line matches the query, at the reported number, with the reported text, and every returned location satisfies the whole query. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held |
 | 2 | Each repository is shown at exactly one commit in an answer, and at the same commit in all pages, exports, counts, files and folders at one snapshot. | held | held | held | held | held | held | held | held | held | held | held | held | held |
@@ -222,8 +222,10 @@ In the table above, "in part" is as in the twelfth. The [known issues](../docs/k
 | 192 shards on 96 processes split to 260, while owners of ranges failed | 6cfcb984 | 47111 | 24 | 2,790 | Held |
 | One zone of three killed, paused, cut off or emptied, during splits | 5e0b4b27, 3bfee9bb | 47401, 47402 | 16 | 17,004 | The first run failed, as below. In the second, no other gateway failed a search or a write, or lacked a shard |
 | A rolling upgrade to the tests' next release, partly taken back and then finished, during splits. Once with other faults, and once with none | 5e0b4b27, b741a331 | 47501, 47502 | 60 | 8,917 | Held. With none, every answer of the other gateways was whole |
-| `spur etcd move`, with a kill or a pause within a second of the command, beside other faults | 5e0b4b27, b741a331 | 47601, 47602 | 37 | 9,053 | Held. The fault may have come after the switch |
+| `spur etcd move`, with a kill or a pause just after the command, beside other faults | 5e0b4b27, b741a331 | 47601 to 47603 | 49 | 13,318 | Held. Only in the third, where the new etcd was slowed and then killed, was the move surely still under way |
 | A cluster of d26cf91, killed under load and again as it upgraded, and split at once | 5e0b4b27 | 47801 | 22 | 4,429 | Held |
+| Every process killed at once under load, with 120 shards on 60 processes | b741a331 | 47112 | 4 | 3,220 | Held. No answer lacked a shard from 8 s after the restart |
+| **The last set:** overlapping faults with packers, and partitions, recoveries or damage to the store during splits. One backup was restored | 6f35577e | 47951 to 47954 | 128 | 33,108 | Held |
 
 **The first run of zones** shared three cores with other work, and the machine's load passed 200. It had 62 cheap searches with `budget`, two counts with 503, and one search that lacked three shards 21 s after a zone's return.
 The second had five calm cores, a new seed and 13 losses of a zone, and showed none of that. So overload is the likely cause, but that isn't proved.
@@ -260,8 +262,8 @@ Both were found by reading, shown by a test, and mended in 2d557c11 and 6cfcb984
 | A huge repository's removal of access holds at once, also for older snapshots | Held |
 | An owner that joins scans changes no answer | Held |
 | A pass that has been ended can't write | Broken for pushes, then held |
-| The host's users get 503 once the lease ends, and not before, across failovers | Held. After a recovery it wasn't checked |
-| A push is refused for want of memory only if it touches a full process | Broken, then held, by its new test |
+| The host's users get 503 once the lease ends, and not before, across failovers | Held. A recovery ended the lease, its open pass and its tokens |
+| A push is refused for want of memory only if it touches a full process | Broken, then held, also with two real processes |
 | `spur move` keeps data and tokens, survives being cut short, and retires the old folder | Held, with a folder as the store and one machine |
 | `spur etcd move` loses nothing, and a catalog with only the old list ends | Held, between two etcds of three members |
 | An upgrade can be taken back until it is finished, and can't be finished beside an old process. Afterwards an old one serves nothing | Held |
