@@ -78,3 +78,7 @@ So the checker never finished its closing pass, and **this run says nothing abou
 
 **With the shared reader, does that same cluster come back from a power cut, and does the checker find every acknowledged push?** One machine can't drop unsynced writes on every disk at once, nor show what 2,016 replicas' reads do to Garage on 14 hosts.
 The test that failed is repeated with the same machines, corpus, load and faults.
+
+## The third question
+
+The second run got further, and then swamped the store. **With a line of reads in each feeder, does the same cluster come back by itself?** The limit is Garage's rate on 14 hosts that have just started, which one machine can't show.

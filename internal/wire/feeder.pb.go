@@ -240,7 +240,9 @@ type SliceResponse struct {
 	// As in StoredSlice. Empty if the bundle's table, which has a checksum, lists none for the shard.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The store answered, and its copy is absent or bad. No other copy was found.
-	Damaged       bool `protobuf:"varint,2,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,2,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The feeder has a line of reads from the store, which is moving. Ask again, and ask the process's own feeder.
+	Busy          bool `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *SliceResponse) GetData() []byte {
 func (x *SliceResponse) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *SliceResponse) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -388,10 +397,11 @@ const file_feeder_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"M\n" +
 	"\fSliceRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"=\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"Q\n" +
 	"\rSliceResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\adamaged\x18\x02 \x01(\bR\adamaged\"\xb4\x01\n" +
+	"\adamaged\x18\x02 \x01(\bR\adamaged\x12\x12\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xb4\x01\n" +
 	"\bBriefing\x120\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x10.spur.AssignmentR\n" +

@@ -43,6 +43,12 @@ func (d *demand) add(shards []uint32, streams int) {
 	}
 }
 
+func (d *demand) follows(shard uint32) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.followed[shard] > 0
+}
+
 // span returns the run of followed shards around one shard. Their slices are read together, since each will be asked for.
 func (d *demand) span(shard uint32) (first, last uint32) {
 	d.mu.Lock()

@@ -2,6 +2,7 @@ package feeder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -35,15 +37,25 @@ type sliceCache struct {
 	cache  *lru.Cache[string, slicesByShard]
 	flight singleflight.Group
 	large  *semaphore.Weighted
+	line   *storeLine
 }
 
 func newSliceCache() *sliceCache {
-	return &sliceCache{cache: lru.New[string, slicesByShard](cachedSlices), large: semaphore.NewWeighted(largeReads)}
+	return &sliceCache{cache: lru.New[string, slicesByShard](cachedSlices), large: semaphore.NewWeighted(largeReads), line: newStoreLine()}
 }
 
 // ReadSlice implements wire.FeederServer.
 func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
-	span, err := f.readSpan(ctx, req.Bundle, req.Shard)
+	if !f.demand.follows(req.Shard) && f.slices.line.isMoving() {
+		wait.Sleep(ctx, busyAfter)
+		return &wire.SliceResponse{Busy: true}, nil
+	}
+	patience, stop := f.slices.line.endIfBusy(ctx)
+	defer stop()
+	span, err := f.readSpan(patience, req.Bundle, req.Shard)
+	if err != nil && errors.Is(context.Cause(patience), errBusy) {
+		return &wire.SliceResponse{Busy: true}, nil
+	}
 	data := span[req.Shard]
 	if objstore.IsDamage(err) {
 		data, err = bundle.ReadAlone(ctx, f.config.Store, req.Bundle, req.Shard)
@@ -113,7 +125,9 @@ func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesBySha
 		})
 	}
 	sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
-		return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
+		return f.slices.line.read(ctx, func(ctx context.Context) (slicesByShard, error) {
+			return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
+		})
 	})
 	policy := hedge.Policy{
 		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,

@@ -109,6 +109,20 @@ func (f *feeders) pick(attempt int) string {
 	return order[attempt%len(order)]
 }
 
+// readSlice asks the feeder of an attempt, and returns how much of the timeout is left. While feeders are busy with
+// the store it asks the first, with a new timeout each time, since one read there serves all of that feeder's processes.
+func (f *feeders) readSlice(ctx context.Context, req *wire.SliceRequest, attempt int, timeout time.Duration) (*wire.SliceResponse, time.Duration, error) {
+	for address := f.pick(attempt); ; address = f.pick(0) {
+		deadline := time.Now().Add(timeout)
+		call, cancel := context.WithDeadline(ctx, deadline)
+		resp, err := f.dial(address).ReadSlice(call, req)
+		cancel()
+		if !resp.GetBusy() {
+			return resp, time.Until(deadline), err
+		}
+	}
+}
+
 func (f *feeders) fail(address string) {
 	defer f.changed.Fire()
 	f.mu.Lock()

@@ -241,10 +241,9 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 		return bundle.DecodeSlice(ref, data)
 	}
 	slicesFetched.Inc()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	resp, left, err := r.feed.feeders.readSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: part.slice}, attempt, timeout)
+	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	feeders := r.feed.feeders
-	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: part.slice})
 	data := resp.GetData()
 	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
 		data, err = r.readOwnStore(ctx, ref, part.slice)
