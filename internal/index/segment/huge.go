@@ -32,11 +32,13 @@ func (w *Writer) addHugeBlock(text []byte, firstLine int, definitions []Definiti
 func (w *Writer) writeFilterOfPieces(text []byte) {
 	filter := disk.Allocate(grams.FilterSize(len(text)))
 	defer filter.Free()
+	extractor := grams.NewExtractor()
+	defer extractor.Release()
 	for start := 0; start < len(text); start += foldedPiece {
 		piece := text[runeStart(text, start):runeStart(text, start+foldedPiece+pieceOverlap)]
 		w.fold(piece)
 		grams.AddToFilter(filter.Bytes, w.folded)
-		w.slots = grams.AppendTextSlots(w.slots, w.folded)
+		w.slots = extractor.AppendTextSlots(w.slots, w.folded)
 		w.pacer.Did(time.Duration(len(piece)) * perIndexedByte)
 	}
 	w.write(le.AppendUint32(nil, uint32(len(filter.Bytes))))

@@ -114,9 +114,7 @@ func (e *Extractor) scan(text []byte, at position) (_ position, newTrigrams, six
 }
 
 // AppendTextSlots appends the grams of a folded text.
-func AppendTextSlots(dst []uint32, text []byte) []uint32 {
-	e := NewExtractor()
-	defer e.Release()
+func (e *Extractor) AppendTextSlots(dst []uint32, text []byte) []uint32 {
 	return append(withoutRepeatsIfLong(dst), e.Slots(text, nil)...)
 }
 

@@ -55,7 +55,7 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text, nil))), "seed %d", seed)
 		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
-		slots := AppendTextSlots(nil, text)
+		slots := e.AppendTextSlots(nil, text)
 		signatures.Add(5, slots, Rows)
 		set := NewSet(slots)
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(set.AppendTo(nil))), "seed %d", seed)
