@@ -32,7 +32,7 @@ type sealedEnd struct {
 
 // transact runs a transaction that writes.
 func (l *Etcd) transact(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	return ask(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(member).Txn(ctx, txn)
 	})
 }

@@ -154,7 +154,7 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 		txn.Success = append(txn.Success, put(anchorKey, anchor))
 	}
 	var attempts atomic.Int32
-	response, err := ask(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	response, err := ask(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		attempts.Add(1)
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/hedge"
 )
@@ -22,6 +24,12 @@ const (
 	// callLimit outlasts any election. It also bounds the attempts in flight.
 	callLimit = 5 * time.Second
 )
+
+// hedgeOf gives a large write longer before it is repeated. Otherwise a busy etcd gets copies of it faster than it can store them.
+func hedgeOf(txn *pb.TxnRequest) time.Duration {
+	const bytesPerHedge = MaxPayload / 4
+	return writeHedge * time.Duration(1+proto.Size(txn)/bytesPerHedge)
+}
 
 // ask returns the first success of attempt on any member. A member may be asked
 // twice, since a request that it passed to a dead leader is never answered.
