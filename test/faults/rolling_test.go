@@ -219,10 +219,11 @@ func (tr *trial) keepsPaging() (turn, end func()) {
 	}
 }
 
-// requireNoFailure allows only the refusals and the short pages that the checker asks for.
+// requireNoFailure allows only the refusals and the short pages that the checker asks for. It reads binary files
+// too, and finds a broken promise if any other is refused as invalid.
 func requireNoFailure(t testing.TB, report *checker.Report) {
 	for kind, tally := range report.Errors {
-		require.Regexp(t, `: (forbidden|not_found|unauthenticated|changed|base_mismatch|missing_blobs)$`, kind, tally.Example)
+		require.Regexp(t, `: (forbidden|not_found|unauthenticated|changed|base_mismatch|missing_blobs)$|^file: invalid_request$`, kind, tally.Example)
 	}
 	for reason := range report.Partial {
 		require.Contains(t, []string{"limit", "lines", "locations", "budget"}, reason)
