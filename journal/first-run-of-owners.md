@@ -68,17 +68,43 @@ Each lasted 10 s, with the checker beside the load. The eighth gateway got no re
 The cluster didn't come back in six minutes, even when its shard processes were paused and let go one machine at a time. [The bug's page](bugs/power-cut-starved-the-catalogs.md) has the cause and the fix.
 So the checker never finished its closing pass, and **this run says nothing about what survives a power cut,** nor gives the checker's verdict on the faults above.
 
-## For the next run
-
-- Repeat the power cut, with the checker. Replicas will then read their slices from the store all at once, which may be the next limit.
-- Record each gateway's stolen time beside each trial, and run the peak three times.
-- Five times the searches, dead pairs and the large corpus weren't tried.
-
 ## The second question
 
 **With the shared reader, does that same cluster come back from a power cut, and does the checker find every acknowledged push?** One machine can't drop unsynced writes on every disk at once, nor show what 2,016 replicas' reads do to Garage on 14 hosts.
 The test that failed is repeated with the same machines, corpus, load and faults.
 
+**The catalogs stayed calm, but a third of the shards were still missing after three minutes** (5822ca11). The feeders had swamped the store. Restarting the gateways with a bound on their reads brought it back, and the checker then found no broken promise in 1,147 pushes and 12,539 pages.
+A second cut showed that a bound alone wasn't enough. The checker's pass after that one didn't finish.
+
 ## The third question
 
 The second run got further, and then swamped the store. **With a line of reads in each feeder, does the same cluster come back by itself?** The limit is Garage's rate on 14 hosts that have just started, which one machine can't show.
+
+**Yes: every shard was serving 30 s after the machines were started again** (4749affa). That is one cut, 15 s after the load had ended. The checker found no broken promise in 1,667 pushes and 17,188 pages, through the four faults and the cut.
+
+## The three runs' waits
+
+Each run had other machines, so the differences aren't the commits' alone. Each cell is p50; p99 in ms, and no search was given up.
+
+| | 01608fa4 | 5822ca11 | The third |
+|---|---|---|---|
+| Searches alone | 39; 78 | 30; 55 | |
+| The peak, for 40 s soon after the import | 53; 137 | 35; 80 | 36; 81 |
+| Its pushes' p99: acknowledged; searchable | 0.55; 1.1 s | 0.53; 1.0 s | 0.60; 1.0 s |
+| The peak beside the checker, before any fault | 53; 130 | 47; 117 | 41; 261 |
+| A shard machine is paused | 49; 148 | 40; 93 | 45; 239 |
+| A gateway hears nobody | 47; 167 | 39; 137 | 47; 231 |
+| It sends 200 ms late | 53; 134 | 72; 209 | 38; 94 |
+| The first catalog and etcd member lose power | 52; 159 | 49; 132 | 38; 96 |
+| After the faults | 43; 106 | 37; 98 | 38; 84 |
+| The peak beside the checker, just after recovering from a cut | | 51; 237 | |
+| The import, until searchable | 28 s | 28 s | 24 s |
+
+The third run's p99 was above 230 ms for 45 s, from before the first fault. I don't know why: the first checkpoints, the checker and other tenants are all candidates. So **the two results of 80 ms don't show that the goal is met,** even at this size.
+The first catalog led before the faults in the first run; that wasn't checked in the others.
+
+## For the next run
+
+- Hold the peak for ten minutes, with and without the checker, and record each gateway's stolen time and the checkpoints beside it.
+- Cut the power under load, and with the large corpus. A feeder reads about 100 bundles a second from Garage, and a read that waits in line for a minute fails.
+- Five times the searches, dead pairs and the full width weren't tried.

@@ -24,3 +24,12 @@ It was [the first](holding-pushes-back.md) of two suspects, which are both in [t
 
 - The backlog is bounded at about two seconds, and d26cf91 carried this load with a median lag of 1.9 to 2.7 s. Owners take turns, so the busiest would bear all of the delay.
 - 21e01c6 spaces the turns of pushes while searches wait for a core, which doesn't help if it is the shards that took the cores.
+
+## From 1b70382 to eac52b14
+
+The method is the same, with seeds 21 and 22, on a quiet host. 1b70382's `spur-lab` drove both.
+
+| Commit | Search p50, ms | Search p99, ms | Acknowledged p99, s | Searchable p99, s | CPU of a whole run, s |
+|---|---|---|---|---|---|
+| 1b70382 | 15, 17, 15 | 78, 94, 80 | 1.3, 3.9, 1.2 | 2.1, 4.4, 1.6 | 1,143, 1,148, 1,086 |
+| eac52b14 | 11, 11, 9 | 53, 54, 48 | 0.18, 0.15, 0.13 | 0.44, 0.39, 0.33 | 897, 927, 880 |

@@ -17,8 +17,24 @@ A follower that hears nothing for 0.8 s leaves for another feeder, which asked a
 
 **Fix.** `feeder.past` reads one page at a time, at most five a second, and keeps 32 of them for 30 s. A waiting follower gets signs of life. A page is kept even if its follower has left.
 
-**Measured** on one busy machine, once each: `spur up --shards 1000 --nodes 12`, 20 s of 400 pushes a second, and then `kill -9` of every process. Before, it had not come back after 79 s, and the catalog had used 271 s of CPU. With the fix all shards were whole after 8 s, for 1.7 s of the catalog's CPU. It hasn't been repeated on real machines.
+**Measured** on one busy machine, once each: `spur up --shards 1000 --nodes 12`, 20 s of 400 pushes a second, and then `kill -9` of every process. Before, it had not come back after 79 s, and the catalog had used 271 s of CPU. With the fix all shards were whole after 8 s, for 1.7 s of the catalog's CPU.
 
 **Tests.** `TestFollowersThatAreAllFarBehindShareOneReader` and `TestAPageOutlivesTheFollowerThatAskedButNotTheLogsFloor`.
 
 **Cost.** A gateway holds up to about 130 MB of pages while processes catch up, which is an estimate. One replica can read at most 5 MiB of old log a second.
+
+## Then the store
+
+On real machines the catalogs now stayed calm, and a third of the shards stayed missing. Each gateway had 1,450 reads of slices under way, and Garage answered almost none within its own timeouts.
+
+| Tried | Result |
+|---|---|
+| At most 16 reads at once in each feeder | Half of the shards were still missing after 80 s. Each gateway had 12,000 reads in line for 1,800 callers |
+| That, and a feeder whose line moves answers `busy` | All shards served after 30 s, in one run |
+
+The bound alone failed because a replica gives a feeder 2 s, and then asks the next. Its own feeder reads a bundle once for all of its shards, but another reads it for that shard alone, and goes on after the caller has left. So waiting made more work.
+Now a process that hears `busy` waits at its own feeder, and a feeder with a line takes on nothing for shards that it doesn't feed. One whose store has stalled doesn't say `busy`, and is left as before.
+
+**Tests.** `TestALongLineOfReadsFailsNoCallerAndOverrunsNoStore`, `TestAFeederWhoseStoreHasStalledDoesNotSayThatItIsBusy` and `TestAProcessWaitsForABusyFeederAtItsOwn`. No test on real processes has a store slow enough to show it.
+
+**Cost.** On a store that takes a second for a request, a feeder reads at most 16 bundles a second, where it had no bound. That wasn't timed.
