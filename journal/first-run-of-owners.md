@@ -106,5 +106,5 @@ The first catalog led before the faults in the first run; that wasn't checked in
 ## For the next run
 
 - Hold the peak for ten minutes, with and without the checker, and record each gateway's stolen time and the checkpoints beside it.
-- Cut the power under load, and with the large corpus. A feeder reads about 100 bundles a second from Garage, and a read that waits in line for a minute fails.
+- Cut the power under load, and with the large corpus. A feeder reads about 100 bundles a second from Garage, and a read that waits in line for 30 s fails.
 - Five times the searches, dead pairs and the full width weren't tried.

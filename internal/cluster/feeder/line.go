@@ -15,6 +15,8 @@ const (
 	storeReads = 16
 	// busyAfter is half of the least time that a process gives a feeder for a slice.
 	busyAfter = time.Second
+	// longestInLine is half of the least time that a read has. Otherwise each read of a long line would begin too late to end.
+	longestInLine = 30 * time.Second
 )
 
 var errBusy = errors.New("the read is waiting in a line that moves")
@@ -36,7 +38,9 @@ func newStoreLine() *storeLine { return &storeLine{places: semaphore.NewWeighted
 func (l *storeLine) read(ctx context.Context, read source) (slicesByShard, error) {
 	mustWait := !l.places.TryAcquire(1)
 	if mustWait {
-		if err := l.places.Acquire(ctx, 1); err != nil {
+		inLine, cancel := context.WithTimeout(ctx, longestInLine)
+		defer cancel()
+		if err := l.places.Acquire(inLine, 1); err != nil {
 			return nil, err
 		}
 	}

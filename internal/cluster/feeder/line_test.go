@@ -91,3 +91,25 @@ func TestAFeederWhoseStoreHasStalledDoesNotSayThatItIsBusy(t *testing.T) {
 		time.Sleep(2 * time.Minute) // The reads outlast their callers.
 	})
 }
+
+func TestAReadThatReachesTheStoreHasTheTimeToFinish(t *testing.T) {
+	data, ref, shard := randomBundle(8, 20, 100)
+	synctest.Test(t, func(t *testing.T) {
+		store := &pacedStore{sameStore: sameStore{data: data}, each: 900 * time.Millisecond}
+		f := New(Config{Store: store})
+		var callers sync.WaitGroup
+		var served atomic.Int32
+		for object := range 100 * storeReads { // They would take a minute and a half.
+			callers.Go(func() {
+				own := proto.CloneOf(ref)
+				own.Object = fmt.Sprint("bundle-", object)
+				if _, err := f.readSpan(t.Context(), own, shard); err == nil {
+					served.Add(1)
+				}
+			})
+		}
+		callers.Wait()
+		require.Positive(t, served.Load())
+		require.Equal(t, served.Load(), store.gets.Load())
+	})
+}
