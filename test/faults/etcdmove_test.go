@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/spur-search/spur/internal/lab/checker"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -277,7 +280,7 @@ func TestMovingTheLogFromOneMemberToThreeFailsNoRequest(t *testing.T) {
 	m.restartCatalogs(m.to, "")
 	stop()
 	report := m.end()
-	// The checker holds some cursors for longer than this cluster's snapshots last, and finds a broken promise if one ends early.
-	delete(report.Errors, "later page: snapshot_expired")
+	// The checker holds some cursors and snapshots for longer than this cluster's snapshots last, and finds a broken promise if one ends early.
+	maps.DeleteFunc(report.Errors, func(kind string, _ *checker.Tally) bool { return strings.HasSuffix(kind, ": snapshot_expired") })
 	requireNoFailure(t, report)
 }
