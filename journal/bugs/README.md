@@ -84,6 +84,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A file with its old size and time was never indexed](same-size-and-time.md)
 - [A filter found more files than its number](filter-finds-more-than-it-says.md)
 - [A flood of brief calls from the admin or a pusher had no bound](writers-flood-has-no-bound.md)
+- [A flood of small pushes waited in memory](flood-of-pushes-waits-in-memory.md)
 - [A folder gained ignored files when its own path was given](a-folders-files-depend-on-how-it-is-reached.md)
 - [A folder was divided in another way than the server had it](folder-divided-in-another-way.md)
 - [A folder's list outgrew its memory](a-folders-list-outgrew-its-memory.md)

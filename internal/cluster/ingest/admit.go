@@ -73,6 +73,7 @@ func (p *push) admitSmall(ctx context.Context) (*chunk, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.body.close() // The chunk has all of it.
 	stored := p.in.cfg.Trees.Open(p.last.GetTree())
 	need := p.header.Files*memoryPerOp + stored.ApplyMemory(p.header.Files)
 	if p.old.sweep {

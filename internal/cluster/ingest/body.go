@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,10 +30,23 @@ const (
 
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
-	// A small push's chunk must take no more memory than its place covers, until it has been charged for a large one.
+	// A small push's chunk must take no more memory than its place covers, until it has been charged for a larger one.
 	smallChunks = sync.Pool{New: func() any { return new(chunk) }}
-	largeChunks = sync.Pool{New: func() any { return &chunk{text: *bytes.NewBuffer(make([]byte, 0, chunkBytes+2*freeChunk))} }}
+	// largerChunks has a pool for each of chunkSizes.
+	largerChunks [len(chunkSizes)]sync.Pool
 )
+
+// chunkSizes are those of the buffers past freeChunk. There are several, since hundreds of pushes may wait for a core, each with its buffer.
+var chunkSizes = [...]int{128 << 10, 256 << 10, 512 << 10, chunkBytes + 2*freeChunk}
+
+// chunkFor returns an empty chunk of the least of chunkSizes that holds so many bytes, or else of the largest.
+func chunkFor(size int) *chunk {
+	class, _ := slices.BinarySearch(chunkSizes[:len(chunkSizes)-1], size)
+	if c, ok := largerChunks[class].Get().(*chunk); ok {
+		return c
+	}
+	return &chunk{text: *bytes.NewBuffer(make([]byte, 0, chunkSizes[class]))}
+}
 
 var (
 	errTooSlow = errors.New("the body is still arriving")
@@ -145,11 +159,12 @@ func (r *lineReader) header() (*api.PushHeader, error) {
 
 // next returns the next chunk, which the caller must release. Once done is set there are no more.
 func (r *lineReader) next() (*chunk, error) {
-	from := &smallChunks
+	var c *chunk
 	if r.large {
-		from = &largeChunks
+		c = chunkFor(chunkBytes)
+	} else {
+		c = smallChunks.Get().(*chunk)
 	}
-	c := from.Get().(*chunk)
 	var err error
 	for err == nil && !r.done && c.long == nil && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
 		err = r.readLine(c)
@@ -217,7 +232,9 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 			return err
 		}
 		r.charged = true
-		c.enlarge()
+	}
+	if r.charged && len(part) > c.text.Available() {
+		c.enlarge(c.text.Len() + len(part))
 	}
 	c.text.Write(part)
 	if !r.large && c.text.Len() > chunkBytes {
@@ -235,9 +252,9 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 	return err
 }
 
-// enlarge swaps the buffer of a small push's chunk for a large one's. Growing it step by step made a third of a gateway's garbage in an import.
-func (c *chunk) enlarge() {
-	other := largeChunks.Get().(*chunk)
+// enlarge swaps the buffer of a small push's chunk for one that holds size bytes. Letting it grow made a third of a gateway's garbage in an import.
+func (c *chunk) enlarge(size int) {
+	other := chunkFor(size)
 	other.text.Write(c.text.Bytes())
 	c.text, other.text = other.text, c.text
 	other.release()
@@ -254,7 +271,9 @@ func (c *chunk) release() {
 	c.lines, c.long, c.charged = c.lines[:0], nil, nil
 	if c.text.Cap() <= freeChunk {
 		smallChunks.Put(c)
-	} else if c.text.Cap() >= chunkBytes {
-		largeChunks.Put(c)
+	} else if class, exact := slices.BinarySearch(chunkSizes[:], c.text.Cap()); exact {
+		largerChunks[class].Put(c)
+	} else if class == len(chunkSizes) {
+		largerChunks[class-1].Put(c) // A large push's last line has made it grow.
 	}
 }

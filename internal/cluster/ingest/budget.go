@@ -15,8 +15,9 @@ import (
 const (
 	// arrivingMemory keeps the starts of bodies off the disk, unless a hundred clients are slow.
 	arrivingMemory = 128 << 20
-	// smallMemory is for over a hundred of the largest small pushes. A usual one needs none of it.
-	smallMemory = 384 << 20
+	// smallMemory is for sixty of the largest small pushes, which is more than the groups being stored hold. A usual one needs none of it.
+	// With arrivingMemory, the gateway's caches and its garbage, it must stay well under 1 GB.
+	smallMemory = 128 << 20
 	// largeMemory is for ten imports, or one of 2 M files and six more.
 	largeMemory = 640 << 20
 	// guestMemory is for other gateways' parts: ten seconds of a packer's.
@@ -26,6 +27,8 @@ const (
 	// turnsPerCore keep a core busy though each push first waits some milliseconds for the catalog. A
 	// person's push waits for no more than these, which are parsed in about 10 ms.
 	turnsPerCore = 32
+	// mostTurns let thousands of pushes a second begin. With more, a flood waits in memory with its bodies read, and not in line.
+	mostTurns = 128
 	// longestTurn ends the turn of a push that waits for its client or the store, and not for a core.
 	longestTurn = 100 * time.Millisecond
 	// A chunk of a large push is as much work as pushesPerChunk usual ones.
@@ -65,7 +68,7 @@ type budget struct {
 func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *budget {
 	return &budget{
 		places: places{byToken: map[string]int{}, byOwner: map[[2]string]int{}},
-		line:   newPool(1), turns: make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)),
+		line:   newPool(1), turns: make(chan struct{}, min(mostTurns, turnsPerCore*runtime.GOMAXPROCS(0))),
 		arriving: newPool(arrivingMemory), small: newPool(smallMemory), large: newPool(largeMemory), disk: newPool(spoolBytes),
 		guests: newPool(guestMemory), cores: newCores(awaitIdle), awaitSearches: awaitSearches, starts: rate.NewLimiter(firstRate, firstRate),
 	}

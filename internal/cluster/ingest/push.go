@@ -160,6 +160,7 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
+	p.memory.end() // What it was for has gone to the store, and the log may be slow.
 	// Every object is stored. When this succeeds the push is durable, and safe to acknowledge.
 	landed, err := p.submit(ctx, accept)
 	if p.out.packer != "" && api.HasCode(err, api.CodeUnavailable) {
@@ -331,9 +332,9 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	work := &parsed{done: make(chan struct{})}
 	go func() {
 		defer close(work.done)
-		defer c.release()
 		p.turn.keep()
 		p.in.budget.cores.use(p.out.large, func() { work.files, work.err = c.parse() })
+		c.release()
 		p.turn.end()
 		if work.err == nil {
 			work.err = p.old.markUnchanged(ctx, work.files)
