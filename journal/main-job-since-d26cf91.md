@@ -33,3 +33,5 @@ The method is the same, with seeds 21 and 22, on a quiet host. 1b70382's `spur-l
 |---|---|---|---|---|---|
 | 1b70382 | 15, 17, 15 | 78, 94, 80 | 1.3, 3.9, 1.2 | 2.1, 4.4, 1.6 | 1,143, 1,148, 1,086 |
 | eac52b14 | 11, 11, 9 | 53, 54, 48 | 0.18, 0.15, 0.13 | 0.44, 0.39, 0.33 | 897, 927, 880 |
+
+With seeds 31 and 32, d95aab68 had a search p99 of 69, 50 and 48 ms against 1b70382's 117, 93 and 59, and acknowledged in 0.13 to 0.18 s against 1.3 to 10. The host was busy in the first pair.
