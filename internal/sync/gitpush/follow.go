@@ -96,6 +96,8 @@ type followed struct {
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
+	// isLeftOut says that looks have passed it over since its last push, which has been logged. It is pushed as soon as it is back.
+	isLeftOut bool
 	// omissions are those of its last push, which have been logged.
 	omissions []string
 }
@@ -176,6 +178,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 		}
 	}
 	state.failure, state.retry = err.Error(), time.Now().Add(retryEvery)
+	state.isLeftOut = false
 	switch {
 	case isRefusedGuess:
 		f.markStopped(state, whyRefused)
@@ -246,16 +249,18 @@ func (f *follower) noteMissed(reached map[string]bool) {
 			if err.Error() != state.failure {
 				f.Log.Warn("can't read this, so answers say that its repository is stale", "path", path, "repo", state.source.Name, "error", err)
 				state.failure = err.Error() // So it is pushed as soon as it is back.
+				state.isLeftOut = false
 				f.markStopped(state, whyFailed)
 			}
 			continue
 		}
-		isLeftOut := state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
-		if !isLeftOut {
-			state.failure, state.stoppedAt = "", time.Time{} // No push would notice that it is fresh again.
-		} else if state.failure != whyLeftOut {
+		wasLeftOut := state.isLeftOut
+		state.isLeftOut = state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
+		state.failure = ""
+		if !state.isLeftOut {
+			state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
+		} else if !wasLeftOut {
 			f.Log.Warn("this is now left out, so answers say that its repository is stale; to follow it, give its path", "path", path, "repo", state.source.Name)
-			state.failure = whyLeftOut // So it is pushed as soon as it is back.
 			f.markStopped(state, whyLeftOut)
 		}
 	}
@@ -286,7 +291,7 @@ func (s *followed) due(ctx context.Context) bool {
 	}
 	commit, err := s.source.tree.head(ctx)
 	isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
-	return err != nil || s.failure != "" || s.damaged || !isPushed
+	return err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed
 }
 
 // readable keeps one path that can't be listed from hiding the others.

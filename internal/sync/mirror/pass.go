@@ -105,7 +105,8 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 	for _, from := range m.sources {
 		rules, doubt := judgeSource(from, gone[from], m.config.MaxDelete)
 		if doubt == nil && from.org != nil && len(gone[from]) > 0 {
-			if doubt = m.doubtToken(m.jobs.ctx); doubt != nil {
+			doubt = m.doubtToken(m.jobs.ctx)
+			if doubt != nil {
 				rules = holding
 			}
 		}
