@@ -46,6 +46,9 @@ func newSliceCache() *sliceCache {
 
 // ReadSlice implements wire.FeederServer.
 func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
+	if span, ok := f.slices.cache.Get(spanKey(f.spanOf(req.Bundle, req.Shard))); ok {
+		return &wire.SliceResponse{Data: span[req.Shard]}, nil
+	}
 	if !f.demand.follows(req.Shard) && f.slices.line.isMoving() {
 		wait.Sleep(ctx, busyAfter)
 		return &wire.SliceResponse{Busy: true}, nil
@@ -66,10 +69,20 @@ func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.S
 	return &wire.SliceResponse{Data: data}, err
 }
 
-// readSpan returns a bundle's slices for the followed shards around one shard.
-func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesByShard, error) {
+// spanOf names a bundle's slices for the followed shards around one shard.
+func (f *Feeder) spanOf(ref *wire.BundleRef, shard uint32) *wire.SlicesRequest {
 	first, last := f.demand.span(shard)
-	return f.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesByShard, error) {
+	return &wire.SlicesRequest{Bundle: ref, First: first, Last: last}
+}
+
+func spanKey(span *wire.SlicesRequest) string {
+	return fmt.Sprint(span.Bundle.Object, " ", span.First, span.Last)
+}
+
+// readSpan returns the slices of spanOf.
+func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesByShard, error) {
+	span := f.spanOf(ref, shard)
+	return f.slices.once(ctx, spanKey(span), func(ctx context.Context) (slicesByShard, error) {
 		if ref.Size > largeBundle {
 			bytes := int64(min(ref.Size, largeReads))
 			if err := f.slices.large.Acquire(ctx, bytes); err != nil {
@@ -77,7 +90,7 @@ func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32
 			}
 			defer f.slices.large.Release(bytes)
 		}
-		return f.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
+		return f.load(ctx, span)
 	})
 }
 

@@ -58,38 +58,41 @@ func (f *follower) next(ctx context.Context) error {
 		if len(updates) > 0 {
 			return f.send(updates, f.gatherSlices(ctx, updates))
 		}
-		select {
-		case <-grew:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(signOfLife):
-			if f.feed.heard.within(outOfTouch) {
-				return f.send(nil, nil)
-			}
+		if err := f.await(ctx, grew); err != nil {
+			return err
 		}
 	}
 }
 
-// sendPast sends a page of old updates. Until that has come it sends signs of life, since another feeder would do no better.
+// sendPast sends a page of old updates.
 func (f *follower) sendPast(ctx context.Context) error {
 	var updates []*update
-	read := make(chan error, 1)
+	var readErr error
+	read := make(chan struct{})
 	go func() {
-		var err error
-		updates, err = f.past.after(ctx, f.feed.restarts.Load(), f.after)
-		read <- err
+		defer close(read)
+		updates, readErr = f.past.after(ctx, f.feed.restarts.Load(), f.after)
 	}()
+	if err := f.await(ctx, read); err != nil {
+		return err
+	}
+	if readErr != nil {
+		return readErr
+	}
+	return f.send(updates, nil)
+}
+
+// await waits for an event. It sends signs of life while the feeder hears the catalogs, since another feeder would do no better.
+func (f *follower) await(ctx context.Context, event <-chan struct{}) error {
 	for {
 		select {
-		case err := <-read:
-			if err != nil {
-				return err
-			}
-			return f.send(updates, nil)
+		case <-event:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
 		case <-time.After(signOfLife):
-			if !f.feed.heard.within(outOfTouch) {
-				continue
-			}
+		}
+		if f.feed.heard.within(outOfTouch) {
 			if err := f.send(nil, nil); err != nil {
 				return err
 			}

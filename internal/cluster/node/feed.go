@@ -98,7 +98,8 @@ func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowReque
 					if err != nil || u.Previous() != req.After || u.History != history {
 						return errors.Join(errors.New("the feeder's updates are out of order, or of another history"), err)
 					}
-					if stop = release.CheckCluster(u.Format); stop != nil {
+					stop = release.CheckCluster(u.Format)
+					if stop != nil {
 						return stop
 					}
 					stop = each(update{u, shards})
