@@ -38,6 +38,10 @@ Now a process that hears `busy` waits at its own feeder, and a feeder with a lin
 **Tests.** `TestALongLineOfReadsFailsNoCallerAndOverrunsNoStore`, `TestAFeederWhoseStoreHasStalledDoesNotSayThatItIsBusy` and `TestAProcessWaitsForABusyFeederAtItsOwn`. No test on real processes has a store slow enough to show it.
 
 **Cost.** On a store that takes a second for a request, a feeder reads at most 16 bundles a second, where it had no bound. That wasn't timed.
-While lines move, a read that hangs costs up to a minute where it cost 2 s, and a process whose own feeder can't reach the store waits until another's line has emptied.
+While lines move, a read that hangs costs up to a minute where it cost 2 s.
 
 **A later change.** A review found that time in line counted against a read's minute, so in a longer line reads were cancelled midway. In a simulation of 1,600 callers and reads of 900 ms, 267 to 644 slices came a minute. With the wait limited to 30 s, about 1,060 did. That limit hasn't run on real machines.
+
+**A fault of that fix.** A process whose own feeder couldn't reach the store was sent back to it by every other, for as long as their lines moved. Now, if its own fails just after another has said `busy`, the whole process moves to that other for a minute.
+That one then feeds it, and reads each bundle once for all of its shards. A feeder that is merely busy is never left, nor is any when the store answers nobody, and a process moves at most once a minute. So waiting still makes no more work.
+The tests are `TestAProcessLeavesAFeederThatCannotReachTheStoreWhileOthersAreBusy` and `TestASliceThatEachFeederFailsToReadCausesOneDetour`. It hasn't run on real machines.

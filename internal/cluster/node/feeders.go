@@ -20,6 +20,9 @@ import (
 const (
 	// avoidFor is how long a feeder that failed is passed over.
 	avoidFor = 5 * time.Second
+	// detourFor is how long a process stays away from a feeder that can't reach the store. A change of feeder
+	// has bundles read twice, so a slice that no feeder can read must not cause more of them.
+	detourFor = time.Minute
 	// changePause keeps a process from spinning while no feeder is up.
 	changePause = 30 * time.Millisecond
 	// discoverEvery spaces the questions to the leader while no known feeder works.
@@ -34,12 +37,18 @@ var (
 )
 
 // feeders picks the gateway for the log, slices and reports: the first in order that hasn't failed lately.
+//
+// A feeder whose line for the store moves reads only for the processes that it feeds. So one whose own feeder
+// can't reach the store takes a detour: for a time, a feeder that has shown that it can comes first.
 type feeders struct {
 	dial func(address string) wire.FeederClient
 
 	mu     sync.Mutex
 	order  []string
 	failed map[string]time.Time
+	// detour comes first in order until detourEnds.
+	detour     string
+	detourEnds time.Time
 	// changed fires when the pick may have.
 	changed wait.Signal
 }
@@ -97,7 +106,12 @@ func (f *feeders) preferred() []string {
 		}
 		return forgiven
 	}
-	return slices.SortedStableFunc(slices.Values(f.order), func(a, b string) int { return lastFailure(a).Compare(lastFailure(b)) })
+	order := slices.Clone(f.order)
+	if i := slices.Index(order, f.detour); i >= 0 && time.Now().Before(f.detourEnds) {
+		order = slices.Insert(slices.Delete(order, i, i+1), 0, f.detour)
+	}
+	slices.SortStableFunc(order, func(a, b string) int { return lastFailure(a).Compare(lastFailure(b)) })
+	return order
 }
 
 // pick returns the feeder for so many attempts after the first, or "" if none is known.
@@ -111,16 +125,35 @@ func (f *feeders) pick(attempt int) string {
 
 // readSlice asks the feeder of an attempt, and returns how much of the timeout is left. While feeders are busy with
 // the store it asks the first, with a new timeout each time, since one read there serves all of that feeder's processes.
+// If the first fails just after another was busy, the fault isn't the store's, and the process takes a detour.
 func (f *feeders) readSlice(ctx context.Context, req *wire.SliceRequest, attempt int, timeout time.Duration) (*wire.SliceResponse, time.Duration, error) {
+	var lastBusy string
 	for address := f.pick(attempt); ; address = f.pick(0) {
 		deadline := time.Now().Add(timeout)
 		call, cancel := context.WithDeadline(ctx, deadline)
 		resp, err := f.dial(address).ReadSlice(call, req)
 		cancel()
-		if !resp.GetBusy() {
-			return resp, time.Until(deadline), err
+		if resp.GetBusy() {
+			lastBusy = address
+			continue
 		}
+		if err != nil && ctx.Err() == nil && lastBusy != "" && lastBusy != address {
+			f.takeDetour(lastBusy)
+		}
+		return resp, time.Until(deadline), err
 	}
+}
+
+func (f *feeders) takeDetour(address string) {
+	defer f.changed.Fire()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Now().Before(f.detourEnds) {
+		return
+	}
+	f.detour, f.detourEnds = address, time.Now().Add(detourFor)
+	feederChanges.Inc()
+	slog.Warn("a gateway can't read from the object store while another can, so that one is used", "gateway", address)
 }
 
 func (f *feeders) fail(address string) {
