@@ -9,6 +9,7 @@ import (
 // What a count can be grouped by.
 const (
 	ByRepo     = "repo"
+	ByRef      = "ref"
 	ByOrg      = "org"
 	ByLanguage = "language"
 )
@@ -82,8 +83,10 @@ type CountResponse struct {
 	Stats          Stats    `json:"stats"`
 }
 
-// Group is the part of a count that is in one repository, owner or language. Files of no known language have the name "".
+// Group is the part of a count that is in one repository, ref, owner or language. Files of no known language have the name "".
 type Group struct {
 	Name string `json:"name"`
+	// Commit is set in a count by ref.
+	Commit string `json:"commit,omitempty"`
 	Tally
 }

@@ -21,6 +21,7 @@ const (
 	CodeChanged         = "changed"
 	CodeTooLarge        = "too_large"
 	CodeTooBroad        = "too_broad"
+	CodeTooManyRefs     = "too_many_refs"
 	CodeMissingBlobs    = "missing_blobs"
 	CodeRateLimited     = "rate_limited"
 	CodeUnavailable     = "unavailable"
@@ -39,6 +40,7 @@ var statusOfCode = map[string]int{
 	CodeChanged:         http.StatusPreconditionFailed,
 	CodeTooLarge:        http.StatusRequestEntityTooLarge,
 	CodeTooBroad:        http.StatusUnprocessableEntity,
+	CodeTooManyRefs:     http.StatusUnprocessableEntity,
 	CodeMissingBlobs:    http.StatusUnprocessableEntity,
 	CodeRateLimited:     http.StatusTooManyRequests,
 	CodeUnavailable:     http.StatusServiceUnavailable,

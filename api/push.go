@@ -7,7 +7,10 @@ import (
 
 // PushHeader is the first line of POST /api/v1/push.
 type PushHeader struct {
+	// Repo is a repository's name, for its default branch, or the LongName of another branch or a tag.
 	Repo string `json:"repo"`
+	// Branch names the default branch, such as "main". Without it the name stays. A push to a ref has none.
+	Branch string `json:"branch,omitempty"`
 	// Commit is opaque to Spur.
 	Commit string `json:"commit"`
 	// Base must be the last acknowledged commit, or "" for none yet. Only a

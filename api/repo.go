@@ -57,6 +57,8 @@ type Repo struct {
 	Fork               bool    `json:"fork"`
 	Archived           bool    `json:"archived"`
 	WebURL             WebURL  `json:"web_url,omitempty"`
+	// Branch is the default branch's name at the acknowledged commit, if a push has given it.
+	Branch string `json:"branch,omitempty"`
 	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.
 	Damaged bool `json:"damaged,omitzero"`
 	// LastChecked is when a sync last found it in step with its source. Stale says that this is longer ago than the sync allows.

@@ -133,7 +133,9 @@ type Result struct {
 
 // Location is a path in a repository at a commit.
 type Location struct {
+	// Repo is a LongName, and Ref its last part, unless the location is on a default branch.
 	Repo   string `json:"repo"`
+	Ref    string `json:"ref,omitempty"`
 	Commit string `json:"commit"`
 	Path   string `json:"path"`
 	// PathBase64 holds the exact bytes of a path that isn't UTF-8.
@@ -247,6 +249,7 @@ type ExportRequest struct {
 // ExportFile is a line of an export: one location, with all its matching lines.
 type ExportFile struct {
 	Repo       string `json:"repo"`
+	Ref        string `json:"ref,omitempty"`
 	Commit     string `json:"commit"`
 	Path       string `json:"path"`
 	PathBase64 []byte `json:"path_base64,omitempty"`

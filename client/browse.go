@@ -16,6 +16,16 @@ func (c *Client) Tree(ctx context.Context, repo, path, snapshot string) (*api.Tr
 	return call[api.Tree](ctx, c, request{method: http.MethodGet, path: "tree", query: locate(repo, path, snapshot)}, nil)
 }
 
+// Refs lists a repository's indexed branches and tags, with their commits at a snapshot, or at the newest one if snapshot is "".
+// Their long names work in Push, File, Tree, Repo and DeleteRepo.
+func (c *Client) Refs(ctx context.Context, repo, snapshot string) (*api.RefList, error) {
+	query := url.Values{"repo": {repo}}
+	if snapshot != "" {
+		query.Set("snapshot", snapshot)
+	}
+	return call[api.RefList](ctx, c, request{method: http.MethodGet, path: "refs", query: query}, nil)
+}
+
 // FileLines is File for some of a file's lines.
 func (c *Client) FileLines(ctx context.Context, repo, path, snapshot string, lines api.FileRange) (io.ReadCloser, error) {
 	query := locate(repo, path, snapshot)

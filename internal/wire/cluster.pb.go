@@ -579,7 +579,7 @@ type BeginResponse struct {
 	Lag    *Lag     `protobuf:"bytes,6,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The stale mirrors in scope, if there are any.
 	Stale *Lag `protobuf:"bytes,150,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The readable repositories that repo: terms name.
+	// The readable repositories that repo: terms name. With ref: terms: their selected refs and default branches.
 	Named []*RepoName `protobuf:"bytes,7,rep,name=named,proto3" json:"named,omitempty"`
 	// The hash of the entry at View.content_epoch.
 	ContentHash uint64 `protobuf:"fixed64,120,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
@@ -592,7 +592,7 @@ type BeginResponse struct {
 	// If lists_changes: the repositories whose rows were written in (known, head].
 	ListsChanges bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
 	Changed      []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
-	// The repo: and org: terms that name nothing that the caller can read, by index.
+	// The repo:, org: and ref: terms that name nothing that the caller can read, by index.
 	Absent []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The names of the first damaged repositories that the caller can read and the query doesn't rule out.
 	Damaged []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
@@ -600,6 +600,8 @@ type BeginResponse struct {
 	DamagedRepos uint64 `protobuf:"varint,140,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
 	// Set for a token that can only push. It may begin nothing but an empty query.
 	PushOwners []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
+	// What resolving ref: terms is charged, in microseconds of a core.
+	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
 	// The cluster's format.
 	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,6 +771,13 @@ func (x *BeginResponse) GetPushOwners() []string {
 	return nil
 }
 
+func (x *BeginResponse) GetRefsUs() uint64 {
+	if x != nil {
+		return x.RefsUs
+	}
+	return 0
+}
+
 func (x *BeginResponse) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
@@ -899,10 +908,11 @@ func (x *Behind) GetNewer() bool {
 }
 
 type RepoName struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Commit string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For a ref, its long name.
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Commit string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// If not zero: all of this holds from that epoch through the answer's head.
 	Since  uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	Word   uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
@@ -4801,7 +4811,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
-	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xdf\x04\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xf8\x04\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -4826,6 +4836,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\x12\x17\n" +
+	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +

@@ -487,6 +487,13 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.RefsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefsUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.PushOwners) > 0 {
 		for iNdEx := len(m.PushOwners) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PushOwners[iNdEx])
@@ -4774,6 +4781,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RefsUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefsUs))
+	}
 	if m.HeadHash != 0 {
 		n += 10
 	}
@@ -7776,6 +7786,25 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PushOwners = append(m.PushOwners, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefsUs", wireType)
+			}
+			m.RefsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefsUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeadHash", wireType)

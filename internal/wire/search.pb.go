@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17, 0}
+	return file_search_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // View is a query, with who asks and when.
@@ -108,7 +108,9 @@ type View struct {
 	// The hash of the log's entry at A. A log that is rolled back keeps its history, and gives its epochs anew.
 	AccessHash uint64 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	// The repositories that are being made public at E, and that the caller can read, in order of id. They rank as public ones.
-	Opening       []*OpeningRepo `protobuf:"bytes,12,rep,name=opening,proto3" json:"opening,omitempty"`
+	Opening []*OpeningRepo `protobuf:"bytes,12,rep,name=opening,proto3" json:"opening,omitempty"`
+	// Present if the query has a ref: term. Without it, no location of a ref counts.
+	Refs          *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,132 @@ func (x *View) GetOpening() []*OpeningRepo {
 	return nil
 }
 
+func (x *View) GetRefs() *RefScope {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+// RefScope is what a query's names mean among branches and tags at E. A default branch has its repository's id.
+// Each set is a Roaring bitmap, of ids that the caller could read at E.
+type RefScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The refs and default branches that the query's names don't rule out.
+	Selected []byte `protobuf:"bytes,1,opt,name=selected,proto3" json:"selected,omitempty"`
+	// Default branches that aren't in selected may match too, since they are too many to list.
+	OtherDefaults bool `protobuf:"varint,2,opt,name=other_defaults,json=otherDefaults,proto3" json:"other_defaults,omitempty"`
+	// One for each of the query's terms. Only those of ref: and repo: terms say anything.
+	Terms         []*RefTerm `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefScope) Reset() {
+	*x = RefScope{}
+	mi := &file_search_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefScope) ProtoMessage() {}
+
+func (x *RefScope) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefScope.ProtoReflect.Descriptor instead.
+func (*RefScope) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RefScope) GetSelected() []byte {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
+func (x *RefScope) GetOtherDefaults() bool {
+	if x != nil {
+		return x.OtherDefaults
+	}
+	return false
+}
+
+func (x *RefScope) GetTerms() []*RefTerm {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type RefTerm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the selected for which the term holds. A repo: term also holds for its id in View.names.
+	Ids []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The ref: term also holds for every default branch.
+	Defaults      bool `protobuf:"varint,2,opt,name=defaults,proto3" json:"defaults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefTerm) Reset() {
+	*x = RefTerm{}
+	mi := &file_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefTerm) ProtoMessage() {}
+
+func (x *RefTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefTerm.ProtoReflect.Descriptor instead.
+func (*RefTerm) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RefTerm) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *RefTerm) GetDefaults() bool {
+	if x != nil {
+		return x.Defaults
+	}
+	return false
+}
+
 // OpeningRepo has what the Word of such a repository lacks.
 type OpeningRepo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +387,7 @@ type OpeningRepo struct {
 
 func (x *OpeningRepo) Reset() {
 	*x = OpeningRepo{}
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +399,7 @@ func (x *OpeningRepo) String() string {
 func (*OpeningRepo) ProtoMessage() {}
 
 func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +412,7 @@ func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRepo.ProtoReflect.Descriptor instead.
 func (*OpeningRepo) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{1}
+	return file_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpeningRepo) GetId() uint32 {
@@ -313,7 +441,7 @@ type RepoSet struct {
 
 func (x *RepoSet) Reset() {
 	*x = RepoSet{}
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +453,7 @@ func (x *RepoSet) String() string {
 func (*RepoSet) ProtoMessage() {}
 
 func (x *RepoSet) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +466,7 @@ func (x *RepoSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoSet.ProtoReflect.Descriptor instead.
 func (*RepoSet) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{2}
+	return file_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RepoSet) GetRepos() []byte {
@@ -368,7 +496,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +508,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +521,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{3}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Caller) GetAdmin() bool {
@@ -457,7 +585,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +597,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +610,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SearchRequest) GetView() *View {
@@ -616,7 +744,7 @@ type Scans struct {
 
 func (x *Scans) Reset() {
 	*x = Scans{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +756,7 @@ func (x *Scans) String() string {
 func (*Scans) ProtoMessage() {}
 
 func (x *Scans) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +769,7 @@ func (x *Scans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scans.ProtoReflect.Descriptor instead.
 func (*Scans) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scans) GetAnswered() []uint32 {
@@ -687,7 +815,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +827,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +840,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -774,7 +902,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +914,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +927,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -846,7 +974,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +986,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +999,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -974,7 +1102,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1114,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1127,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Load) GetCores() float64 {
@@ -1043,7 +1171,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1183,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1196,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -1112,7 +1240,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1252,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1265,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -1194,7 +1322,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1334,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1347,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1312,7 +1440,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1452,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1465,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1367,7 +1495,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1507,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1520,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1440,7 +1568,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1580,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1593,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1530,7 +1658,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1670,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1683,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1605,7 +1733,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1745,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1758,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -1700,7 +1828,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1840,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1853,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -1789,7 +1917,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1929,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1942,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -1852,7 +1980,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1992,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2005,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1930,7 +2058,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2070,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2083,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -2033,7 +2161,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2173,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2186,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -2101,7 +2229,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2241,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2254,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -2194,7 +2322,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2334,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2347,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2274,7 +2402,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2414,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2427,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2329,7 +2457,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2469,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2482,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2407,7 +2535,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2547,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2560,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2520,7 +2648,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2660,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2673,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{28}
+	return file_search_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2613,7 +2741,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2753,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2766,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{29}
+	return file_search_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2673,7 +2801,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xea\x03\n" +
+	"\fsearch.proto\x12\x04spur\"\x8e\x04\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2693,7 +2821,15 @@ const file_search_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vaccess_hash\x18Z \x01(\x06R\n" +
 	"accessHash\x12+\n" +
-	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopeningJ\x04\b(\x10)\"3\n" +
+	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopening\x12\"\n" +
+	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refsJ\x04\b(\x10)\"r\n" +
+	"\bRefScope\x12\x1a\n" +
+	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
+	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +
+	"\x05terms\x18\x03 \x03(\v2\r.spur.RefTermR\x05terms\"7\n" +
+	"\aRefTerm\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x1a\n" +
+	"\bdefaults\x18\x02 \x01(\bR\bdefaults\"3\n" +
 	"\vOpeningRepo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05stars\x18\x02 \x01(\rR\x05stars\"3\n" +
@@ -2955,94 +3091,98 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
-	(*OpeningRepo)(nil),    // 2: spur.OpeningRepo
-	(*RepoSet)(nil),        // 3: spur.RepoSet
-	(*Caller)(nil),         // 4: spur.Caller
-	(*SearchRequest)(nil),  // 5: spur.SearchRequest
-	(*Scans)(nil),          // 6: spur.Scans
-	(*SearchResponse)(nil), // 7: spur.SearchResponse
-	(*Hit)(nil),            // 8: spur.Hit
-	(*Work)(nil),           // 9: spur.Work
-	(*Load)(nil),           // 10: spur.Load
-	(*Detail)(nil),         // 11: spur.Detail
-	(*FetchRequest)(nil),   // 12: spur.FetchRequest
-	(*Want)(nil),           // 13: spur.Want
-	(*Pending)(nil),        // 14: spur.Pending
-	(*FetchResponse)(nil),  // 15: spur.FetchResponse
-	(*File)(nil),           // 16: spur.File
-	(*Location)(nil),       // 17: spur.Location
-	(*CountRequest)(nil),   // 18: spur.CountRequest
-	(*CountResponse)(nil),  // 19: spur.CountResponse
-	(*ShardCount)(nil),     // 20: spur.ShardCount
-	(*Group)(nil),          // 21: spur.Group
-	(*LookupRequest)(nil),  // 22: spur.LookupRequest
-	(*LookupResponse)(nil), // 23: spur.LookupResponse
-	(*Found)(nil),          // 24: spur.Found
-	(*DigestRequest)(nil),  // 25: spur.DigestRequest
-	(*DigestResponse)(nil), // 26: spur.DigestResponse
-	(*RepoDigest)(nil),     // 27: spur.RepoDigest
-	(*Cursor)(nil),         // 28: spur.Cursor
-	(*ExportCursor)(nil),   // 29: spur.ExportCursor
-	(*ExportPlace)(nil),    // 30: spur.ExportPlace
-	nil,                    // 31: spur.SearchRequest.ResumeEntry
-	nil,                    // 32: spur.SearchResponse.OversizedEntry
-	nil,                    // 33: spur.CountResponse.OversizedEntry
+	(*RefScope)(nil),       // 2: spur.RefScope
+	(*RefTerm)(nil),        // 3: spur.RefTerm
+	(*OpeningRepo)(nil),    // 4: spur.OpeningRepo
+	(*RepoSet)(nil),        // 5: spur.RepoSet
+	(*Caller)(nil),         // 6: spur.Caller
+	(*SearchRequest)(nil),  // 7: spur.SearchRequest
+	(*Scans)(nil),          // 8: spur.Scans
+	(*SearchResponse)(nil), // 9: spur.SearchResponse
+	(*Hit)(nil),            // 10: spur.Hit
+	(*Work)(nil),           // 11: spur.Work
+	(*Load)(nil),           // 12: spur.Load
+	(*Detail)(nil),         // 13: spur.Detail
+	(*FetchRequest)(nil),   // 14: spur.FetchRequest
+	(*Want)(nil),           // 15: spur.Want
+	(*Pending)(nil),        // 16: spur.Pending
+	(*FetchResponse)(nil),  // 17: spur.FetchResponse
+	(*File)(nil),           // 18: spur.File
+	(*Location)(nil),       // 19: spur.Location
+	(*CountRequest)(nil),   // 20: spur.CountRequest
+	(*CountResponse)(nil),  // 21: spur.CountResponse
+	(*ShardCount)(nil),     // 22: spur.ShardCount
+	(*Group)(nil),          // 23: spur.Group
+	(*LookupRequest)(nil),  // 24: spur.LookupRequest
+	(*LookupResponse)(nil), // 25: spur.LookupResponse
+	(*Found)(nil),          // 26: spur.Found
+	(*DigestRequest)(nil),  // 27: spur.DigestRequest
+	(*DigestResponse)(nil), // 28: spur.DigestResponse
+	(*RepoDigest)(nil),     // 29: spur.RepoDigest
+	(*Cursor)(nil),         // 30: spur.Cursor
+	(*ExportCursor)(nil),   // 31: spur.ExportCursor
+	(*ExportPlace)(nil),    // 32: spur.ExportPlace
+	nil,                    // 33: spur.SearchRequest.ResumeEntry
+	nil,                    // 34: spur.SearchResponse.OversizedEntry
+	nil,                    // 35: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	4,  // 0: spur.View.reader:type_name -> spur.Caller
-	4,  // 1: spur.View.ranker:type_name -> spur.Caller
-	3,  // 2: spur.View.damaged:type_name -> spur.RepoSet
-	2,  // 3: spur.View.opening:type_name -> spur.OpeningRepo
-	1,  // 4: spur.SearchRequest.view:type_name -> spur.View
-	11, // 5: spur.SearchRequest.detail:type_name -> spur.Detail
-	31, // 6: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	7,  // 7: spur.Scans.list:type_name -> spur.SearchResponse
-	10, // 8: spur.Scans.load:type_name -> spur.Load
-	8,  // 9: spur.SearchResponse.hits:type_name -> spur.Hit
-	32, // 10: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	9,  // 11: spur.SearchResponse.work:type_name -> spur.Work
-	16, // 12: spur.Hit.file:type_name -> spur.File
-	1,  // 13: spur.FetchRequest.view:type_name -> spur.View
-	13, // 14: spur.FetchRequest.wants:type_name -> spur.Want
-	11, // 15: spur.FetchRequest.detail:type_name -> spur.Detail
-	17, // 16: spur.Want.after_location:type_name -> spur.Location
-	14, // 17: spur.Want.pending:type_name -> spur.Pending
-	16, // 18: spur.FetchResponse.files:type_name -> spur.File
-	9,  // 19: spur.FetchResponse.work:type_name -> spur.Work
-	17, // 20: spur.File.locations:type_name -> spur.Location
-	13, // 21: spur.File.rest:type_name -> spur.Want
-	1,  // 22: spur.CountRequest.view:type_name -> spur.View
-	0,  // 23: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	20, // 24: spur.CountResponse.counts:type_name -> spur.ShardCount
-	33, // 25: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	9,  // 26: spur.CountResponse.work:type_name -> spur.Work
-	21, // 27: spur.ShardCount.groups:type_name -> spur.Group
-	13, // 28: spur.LookupRequest.wants:type_name -> spur.Want
-	24, // 29: spur.LookupResponse.found:type_name -> spur.Found
-	9,  // 30: spur.LookupResponse.work:type_name -> spur.Work
-	27, // 31: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	28, // 32: spur.ExportCursor.search:type_name -> spur.Cursor
-	30, // 33: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	13, // 34: spur.ExportPlace.partly:type_name -> spur.Want
-	5,  // 35: spur.Shards.Search:input_type -> spur.SearchRequest
-	12, // 36: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	18, // 37: spur.Shards.Count:input_type -> spur.CountRequest
-	22, // 38: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	25, // 39: spur.Shards.Digest:input_type -> spur.DigestRequest
-	6,  // 40: spur.Shards.Search:output_type -> spur.Scans
-	15, // 41: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	19, // 42: spur.Shards.Count:output_type -> spur.CountResponse
-	23, // 43: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	26, // 44: spur.Shards.Digest:output_type -> spur.DigestResponse
-	40, // [40:45] is the sub-list for method output_type
-	35, // [35:40] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 0: spur.View.reader:type_name -> spur.Caller
+	6,  // 1: spur.View.ranker:type_name -> spur.Caller
+	5,  // 2: spur.View.damaged:type_name -> spur.RepoSet
+	4,  // 3: spur.View.opening:type_name -> spur.OpeningRepo
+	2,  // 4: spur.View.refs:type_name -> spur.RefScope
+	3,  // 5: spur.RefScope.terms:type_name -> spur.RefTerm
+	1,  // 6: spur.SearchRequest.view:type_name -> spur.View
+	13, // 7: spur.SearchRequest.detail:type_name -> spur.Detail
+	33, // 8: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	9,  // 9: spur.Scans.list:type_name -> spur.SearchResponse
+	12, // 10: spur.Scans.load:type_name -> spur.Load
+	10, // 11: spur.SearchResponse.hits:type_name -> spur.Hit
+	34, // 12: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	11, // 13: spur.SearchResponse.work:type_name -> spur.Work
+	18, // 14: spur.Hit.file:type_name -> spur.File
+	1,  // 15: spur.FetchRequest.view:type_name -> spur.View
+	15, // 16: spur.FetchRequest.wants:type_name -> spur.Want
+	13, // 17: spur.FetchRequest.detail:type_name -> spur.Detail
+	19, // 18: spur.Want.after_location:type_name -> spur.Location
+	16, // 19: spur.Want.pending:type_name -> spur.Pending
+	18, // 20: spur.FetchResponse.files:type_name -> spur.File
+	11, // 21: spur.FetchResponse.work:type_name -> spur.Work
+	19, // 22: spur.File.locations:type_name -> spur.Location
+	15, // 23: spur.File.rest:type_name -> spur.Want
+	1,  // 24: spur.CountRequest.view:type_name -> spur.View
+	0,  // 25: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	22, // 26: spur.CountResponse.counts:type_name -> spur.ShardCount
+	35, // 27: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	11, // 28: spur.CountResponse.work:type_name -> spur.Work
+	23, // 29: spur.ShardCount.groups:type_name -> spur.Group
+	15, // 30: spur.LookupRequest.wants:type_name -> spur.Want
+	26, // 31: spur.LookupResponse.found:type_name -> spur.Found
+	11, // 32: spur.LookupResponse.work:type_name -> spur.Work
+	29, // 33: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	30, // 34: spur.ExportCursor.search:type_name -> spur.Cursor
+	32, // 35: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	15, // 36: spur.ExportPlace.partly:type_name -> spur.Want
+	7,  // 37: spur.Shards.Search:input_type -> spur.SearchRequest
+	14, // 38: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	20, // 39: spur.Shards.Count:input_type -> spur.CountRequest
+	24, // 40: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	27, // 41: spur.Shards.Digest:input_type -> spur.DigestRequest
+	8,  // 42: spur.Shards.Search:output_type -> spur.Scans
+	17, // 43: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	21, // 44: spur.Shards.Count:output_type -> spur.CountResponse
+	25, // 45: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	28, // 46: spur.Shards.Digest:output_type -> spur.DigestResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3056,7 +3196,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

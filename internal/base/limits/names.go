@@ -22,6 +22,15 @@ func CheckRepoName(name string) error {
 	return nil
 }
 
+// CheckRepoOrRef returns an *api.Error unless name is a repository's, or the long name of a branch or tag.
+func CheckRepoOrRef(name string) error {
+	repo, ref := api.SplitLongName(name)
+	if err := CheckRepoName(repo); err != nil || ref == "" {
+		return err
+	}
+	return api.CheckRef(ref)
+}
+
 // CheckSource returns an *api.Error unless source can say where a repository comes from. It may be empty.
 func CheckSource(source string) error {
 	if len(source) > SourceBytes || !utf8.ValidString(source) || strings.ContainsFunc(source, unicode.IsControl) {
