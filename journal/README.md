@@ -86,6 +86,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [width-benchmark](width-benchmark.md) | How one machine collapses as 1,000 processes did |
 | [owners-of-ranges](owners-of-ranges.md) | How gateways share a wide search's packets, and what each step gained |
 | [first-run-of-owners](first-run-of-owners.md) | What 504 processes on real machines showed of owners, packers, faults and a power cut |
+| [ten-minutes-at-the-peak](ten-minutes-at-the-peak.md) | What makes slow spells on real machines |
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |

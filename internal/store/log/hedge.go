@@ -31,15 +31,23 @@ func hedgeOf(txn *pb.TxnRequest) time.Duration {
 	return writeHedge * time.Duration(1+proto.Size(txn)/bytesPerHedge)
 }
 
-// ask returns the first success of attempt on any member. A member may be asked
-// twice, since a request that it passed to a dead leader is never answered.
+// hedging says what a call does while it has no answer.
+type hedging struct {
+	// delay is how long it waits before it asks the next member too.
+	delay time.Duration
+	// repeat also asks a member again that hasn't answered yet. A write needs that, since one that was passed to a
+	// dead leader is never answered. A member asks a new leader about a read by itself, so copies would only add to its work.
+	repeat bool
+}
+
+// ask returns the first success of attempt on any member.
 //
 // etcd keeps no checksums of values, so one member may hold a bad one. An attempt checks what it
 // has read, and its finding that the log is damaged, forked or trimmed stands only if a majority makes one.
-func ask[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+func ask[T any](ctx context.Context, l *Etcd, how hedging, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	findings := newVotes(len(l.members))
 	policy := hedge.Policy{
-		Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true, Final: isFinal,
+		Peers: len(l.members), Favourite: &l.preferred, Delay: how.delay, Pause: retryPause, Limit: callLimit, Repeat: how.repeat, Final: isFinal,
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) {
 		value, err := attempt(ctx, l.members[member])

@@ -329,26 +329,11 @@ func TestWritersReadersAndMoversMayRace(t *testing.T) {
 	}
 }
 
-// despiteTimeouts repeats a call that ran out of time, as calls do on busy cores. An append that
-// had landed succeeds when it is repeated. Any other error stands, and so does a call that keeps timing out.
-func despiteTimeouts[T any](call func() (T, error)) (value T, err error) {
-	const attempts = 5
-	for range attempts {
-		value, err = call()
-		if !errors.Is(err, context.DeadlineExceeded) && status.Code(err) != codes.DeadlineExceeded {
-			break
-		}
-	}
-	return value, err
-}
-
 func raceMove(t *testing.T, from, to place) {
 	const large, writers, each = 3, 3, 30
 	var head log.Position
 	for range large {
-		entry, err := despiteTimeouts(func() (log.Entry, error) {
-			return from.client().Append(t.Context(), head, bytes.Repeat([]byte("p"), log.MaxPayload), nil)
-		})
+		entry, err := from.client().Append(t.Context(), head, bytes.Repeat([]byte("p"), log.MaxPayload), nil)
 		require.NoError(t, err)
 		head = entry.Position
 	}
@@ -363,27 +348,23 @@ func raceMove(t *testing.T, from, to place) {
 		group.Go(func() error {
 			l, reader := moving(from, to), moving(from, to)
 			for written := 0; written < each; {
-				head, err := despiteTimeouts(func() (log.Position, error) { return l.Head(ctx) })
+				head, err := l.Head(ctx)
 				if err != nil {
 					return err
 				}
-				entry, err := despiteTimeouts(func() (log.Entry, error) { return l.Append(ctx, head, fmt.Append(nil, writer), nil) })
+				entry, err := l.Append(ctx, head, fmt.Append(nil, writer), nil)
 				if errors.Is(err, log.ErrConflict) {
 					continue
 				}
 				if err != nil || won[entry.Epoch].Swap(&entry) != nil {
 					return errors.Join(err, fmt.Errorf("epoch %d failed, or was won twice", head.Epoch+1))
 				}
-				seen, err := despiteTimeouts(func() (log.Position, error) { return reader.Seen(ctx) })
-				if err != nil || seen.Epoch < entry.Epoch {
+				if seen, err := reader.Seen(ctx); err != nil || seen.Epoch < entry.Epoch {
 					return errors.Join(err, fmt.Errorf("a reader has seen %d after %d was answered", seen.Epoch, entry.Epoch))
 				}
 				written++
 				if written == each/3 {
-					group.Go(func() error {
-						_, err := despiteTimeouts(func() (any, error) { return nil, moving(from, to).Move(ctx) })
-						return err
-					})
+					group.Go(func() error { return moving(from, to).Move(ctx) })
 				}
 			}
 			return nil

@@ -8,7 +8,7 @@ import (
 const (
 	// pageEntries bounds a read to 32 MiB.
 	pageEntries = 32
-	// pageBytes is what a read aims at. A slow read is asked for again and again, and its copies
+	// pageBytes is what a read aims at. A slow read is asked of every member, and its copies
 	// share the link, so a page of many large entries would arrive only over a very fast one.
 	pageBytes = 1 << 20
 )

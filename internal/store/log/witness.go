@@ -24,8 +24,8 @@ import (
 //
 // A member that restarts begins with its own head, once that covers all that was committed before.
 
-// witnessLimit bounds the calls that pile up for a paused member.
-const witnessLimit = time.Second
+// seenLimit bounds the calls of Seen that pile up for a paused member. Every search brings one, and Seen asks again by itself.
+const seenLimit = time.Second
 
 var errUnwitnessed = errors.New("no majority of etcd's members answers; are they all up, and all listed?")
 
@@ -97,7 +97,7 @@ func (l *Etcd) Seen(ctx context.Context) (Position, error) {
 		return l.Head(ctx)
 	}
 	for {
-		heard, err := l.tell(ctx, &wire.LogPosition{})
+		heard, err := l.tell(ctx, &wire.LogPosition{}, seenLimit)
 		if heard.sealed {
 			return Position{}, ErrMoved
 		}
@@ -119,7 +119,7 @@ func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err err
 	if !l.witnessed {
 		return p.Epoch, nil
 	}
-	heard, err := l.tell(ctx, p.message())
+	heard, err := l.tell(ctx, p.message(), callLimit)
 	return heard.oldest.Epoch, err
 }
 
@@ -128,7 +128,7 @@ func (l *Etcd) witnessSeal(ctx context.Context) error {
 	if !l.witnessed {
 		return nil
 	}
-	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true})
+	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true}, callLimit)
 	return err
 }
 
@@ -138,8 +138,8 @@ type testimonies struct {
 	sealed         bool
 }
 
-// tell calls each member once, and returns what the first majority says.
-func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition) (said testimonies, err error) {
+// tell calls each member once, and returns what the first majority says within a limit.
+func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition, limit time.Duration) (said testimonies, err error) {
 	type answer struct {
 		*wire.Testimony
 		err error
@@ -148,7 +148,7 @@ func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition) (said testimoni
 	for _, member := range l.members {
 		go func() {
 			// The last call is left to end by itself, which costs less than cancelling it.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessLimit)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 			defer cancel()
 			testimony, err := wire.NewWitnessClient(member).Tell(ctx, told)
 			answers <- answer{testimony, err}
