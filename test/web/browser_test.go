@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
+	"unicode"
 
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
@@ -199,7 +201,15 @@ func (b *tab) expectTexts(selector string, want ...string) {
 // expectSays waits until some element of a selector holds a phrase.
 func (b *tab) expectSays(selector, phrase string) {
 	b.t.Helper()
-	b.await(textsOf(selector), phrase, strings.Contains)
+	b.await(textsOf(selector), phrase, holdsPhrase)
+}
+
+// holdsPhrase doesn't take the end of a number for the number: "30 files" doesn't hold "0 files".
+func holdsPhrase(text, phrase string) bool {
+	if strings.IndexFunc(phrase, unicode.IsDigit) != 0 {
+		return strings.Contains(text, phrase)
+	}
+	return regexp.MustCompile(`(^|\D)` + regexp.QuoteMeta(phrase)).MatchString(text)
 }
 
 func (b *tab) expectCount(selector string, want int) {

@@ -15,33 +15,27 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-func sureSuggestion(b *tab, _ *harness.Cluster) {
-	// next is suggested by the next answer alone.
-	var next atomic.Pointer[string]
+// openSuggesting opens a search whose answer gets a sure suggestion. It has a proxy of its own,
+// so a search that an earlier page still has under way can't take the suggestion.
+func (b *tab) openSuggesting(query, suggestion, fallback string) {
+	var answered atomic.Bool
 	b.throughProxy(func(response *http.Response) error {
-		if !isCall(response, http.MethodPost, "search") {
-			return nil
-		}
-		suggestion := next.Swap(nil)
-		if suggestion == nil {
+		if !isCall(response, http.MethodPost, "search") || answered.Swap(true) {
 			return nil
 		}
 		var page api.SearchResponse
 		if err := json.NewDecoder(response.Body).Decode(&page); err != nil {
 			return err
 		}
-		page.Hint, page.Suggestion, page.SuggestionSure = "This looks like a qualified name.", *suggestion, true
-		if *suggestion == "loose" {
-			page.SuggestionFallback = "symbol:greeting"
-		}
+		page.Hint = "This looks like a qualified name."
+		page.Suggestion, page.SuggestionFallback, page.SuggestionSure = suggestion, fallback, true
 		return replaceJSON(response, page)
 	})
-	suggesting := func(query, suggestion string) {
-		next.Store(&suggestion)
-		b.open(search(query))
-	}
+	b.open(search(query))
+}
 
-	suggesting("parseError", "symbol:greeting")
+func sureSuggestion(b *tab, _ *harness.Cluster) {
+	b.openSuggesting("parseError", "symbol:greeting", "")
 	b.expectTexts(".suggested > h2 code", "symbol:greeting")
 	b.expectTexts(".suggested h2 .path", "tools/greet.py")
 	b.expectTexts(".typed h2 .path", "cmd/server.go")
@@ -50,7 +44,7 @@ func sureSuggestion(b *tab, _ *harness.Cluster) {
 	b.screenshot("suggested")
 
 	b.do(chromedp.EmulateViewport(360, 740))
-	suggesting("Cart.nowhere", "numbered")
+	b.openSuggesting("Cart.nowhere", "numbered", "")
 	b.expectCount(".suggested .result", 3)
 	b.expectSays("h1", "0 files")
 	b.expect("document.documentElement.scrollWidth <= innerWidth", "true")
@@ -59,13 +53,13 @@ func sureSuggestion(b *tab, _ *harness.Cluster) {
 	b.expectCount(".typed .result", 30)
 	b.click(".from a")
 	b.expect("q.value", "Cart.nowhere")
-	b.expectSays("h1", "0 files") // Until it is answered, that search could take the next suggestion.
+	b.expectSays("h1", "0 files")
 
-	suggesting("parseError", "loose")
+	b.openSuggesting("parseError", "loose", "symbol:greeting")
 	b.expectTexts(".suggested > h2 code", "symbol:greeting")
 	b.expectTexts(".suggested h2 .path", "tools/greet.py")
 
-	suggesting("parseError", "nowhere")
+	b.openSuggesting("parseError", "nowhere", "")
 	b.expectTexts(".suggestion a", "nowhere")
 	b.expectCount(".suggested", 0)
 }
