@@ -668,7 +668,7 @@ components:
         code:
           type: string
           enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch, other_source, has_readers,
-                 snapshot_expired, changed, too_large, too_broad, missing_blobs, rate_limited, unavailable]
+                 snapshot_expired, changed, too_large, too_broad, too_many_refs, missing_blobs, rate_limited, unavailable]
         message: {type: string, minLength: 1}
         hint: {type: string, minLength: 1, description: What to do next.}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
@@ -724,6 +724,7 @@ components:
       required: [repo, commit, path]
       properties:
         repo: {type: string}
+        ref: {type: string, description: "Absent on a default branch. Otherwise repo is a long name, which ends with this."}
         commit: {type: string}
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
@@ -804,6 +805,7 @@ components:
       required: [repo, commit, path, blob, lines]
       properties:
         repo: {type: string}
+        ref: {type: string, description: "Absent on a default branch. Otherwise repo is a long name, which ends with this."}
         commit: {type: string}
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
@@ -869,6 +871,7 @@ components:
       required: [name, files]
       properties:
         name: {type: string, description: Empty for files of no known language.}
+        commit: {type: string, description: In a count by ref.}
         files: {type: integer, format: int64}
         low: {$ref: "#/components/schemas/Bound"}
         high: {$ref: "#/components/schemas/Bound"}
@@ -896,6 +899,7 @@ components:
       required: [repo, commit, files]
       properties:
         repo: {type: string}
+        branch: {type: string, description: "The default branch's name. Without it the name stays."}
         commit: {type: string}
         base: {type: string, description: "The last acknowledged commit, or empty for none. A full push may leave it out."}
         full: {type: boolean, description: The lines are the whole tree.}
@@ -976,6 +980,7 @@ components:
       properties:
         <<: *settings
         name: {type: string}
+        branch: {type: string, description: "The default branch's name, if a push has given it."}
         acknowledged_commit: {type: string}
         indexed_commit: {type: string}
         lag_seconds: {type: number}
