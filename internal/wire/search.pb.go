@@ -2797,11 +2797,116 @@ func (x *ExportPlace) GetCounted() bool {
 	return false
 }
 
+type RehearseRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Change *AccessChange          `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	// The log knows the owner of the change's Word by this epoch.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RehearseRequest) Reset() {
+	*x = RehearseRequest{}
+	mi := &file_search_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RehearseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RehearseRequest) ProtoMessage() {}
+
+func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
+func (*RehearseRequest) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RehearseRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RehearseRequest) GetChange() *AccessChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *RehearseRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type RehearseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RehearseResponse) Reset() {
+	*x = RehearseResponse{}
+	mi := &file_search_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RehearseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RehearseResponse) ProtoMessage() {}
+
+func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
+func (*RehearseResponse) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RehearseResponse) GetAnswered() []uint32 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\x8e\x04\n" +
+	"\fsearch.proto\x12\x04spur\x1a\tlog.proto\"\x8e\x04\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3070,13 +3175,20 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted2\x82\x02\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"k\n" +
+	"\x0fRehearseRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12*\n" +
+	"\x06change\x18\x02 \x01(\v2\x12.spur.AccessChangeR\x06change\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\".\n" +
+	"\x10RehearseResponse\x12\x1a\n" +
+	"\banswered\x18\x01 \x03(\rR\banswered2\xbd\x02\n" +
 	"\x06Shards\x12*\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\v.spur.Scans\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
 	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x123\n" +
-	"\x06Digest\x12\x13.spur.DigestRequest\x1a\x14.spur.DigestResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x06Digest\x12\x13.spur.DigestRequest\x1a\x14.spur.DigestResponse\x129\n" +
+	"\bRehearse\x12\x15.spur.RehearseRequest\x1a\x16.spur.RehearseResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_search_proto_rawDescOnce sync.Once
@@ -3091,44 +3203,47 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_search_proto_goTypes = []any{
-	(CountRequest_By)(0),   // 0: spur.CountRequest.By
-	(*View)(nil),           // 1: spur.View
-	(*RefScope)(nil),       // 2: spur.RefScope
-	(*RefTerm)(nil),        // 3: spur.RefTerm
-	(*OpeningRepo)(nil),    // 4: spur.OpeningRepo
-	(*RepoSet)(nil),        // 5: spur.RepoSet
-	(*Caller)(nil),         // 6: spur.Caller
-	(*SearchRequest)(nil),  // 7: spur.SearchRequest
-	(*Scans)(nil),          // 8: spur.Scans
-	(*SearchResponse)(nil), // 9: spur.SearchResponse
-	(*Hit)(nil),            // 10: spur.Hit
-	(*Work)(nil),           // 11: spur.Work
-	(*Load)(nil),           // 12: spur.Load
-	(*Detail)(nil),         // 13: spur.Detail
-	(*FetchRequest)(nil),   // 14: spur.FetchRequest
-	(*Want)(nil),           // 15: spur.Want
-	(*Pending)(nil),        // 16: spur.Pending
-	(*FetchResponse)(nil),  // 17: spur.FetchResponse
-	(*File)(nil),           // 18: spur.File
-	(*Location)(nil),       // 19: spur.Location
-	(*CountRequest)(nil),   // 20: spur.CountRequest
-	(*CountResponse)(nil),  // 21: spur.CountResponse
-	(*ShardCount)(nil),     // 22: spur.ShardCount
-	(*Group)(nil),          // 23: spur.Group
-	(*LookupRequest)(nil),  // 24: spur.LookupRequest
-	(*LookupResponse)(nil), // 25: spur.LookupResponse
-	(*Found)(nil),          // 26: spur.Found
-	(*DigestRequest)(nil),  // 27: spur.DigestRequest
-	(*DigestResponse)(nil), // 28: spur.DigestResponse
-	(*RepoDigest)(nil),     // 29: spur.RepoDigest
-	(*Cursor)(nil),         // 30: spur.Cursor
-	(*ExportCursor)(nil),   // 31: spur.ExportCursor
-	(*ExportPlace)(nil),    // 32: spur.ExportPlace
-	nil,                    // 33: spur.SearchRequest.ResumeEntry
-	nil,                    // 34: spur.SearchResponse.OversizedEntry
-	nil,                    // 35: spur.CountResponse.OversizedEntry
+	(CountRequest_By)(0),     // 0: spur.CountRequest.By
+	(*View)(nil),             // 1: spur.View
+	(*RefScope)(nil),         // 2: spur.RefScope
+	(*RefTerm)(nil),          // 3: spur.RefTerm
+	(*OpeningRepo)(nil),      // 4: spur.OpeningRepo
+	(*RepoSet)(nil),          // 5: spur.RepoSet
+	(*Caller)(nil),           // 6: spur.Caller
+	(*SearchRequest)(nil),    // 7: spur.SearchRequest
+	(*Scans)(nil),            // 8: spur.Scans
+	(*SearchResponse)(nil),   // 9: spur.SearchResponse
+	(*Hit)(nil),              // 10: spur.Hit
+	(*Work)(nil),             // 11: spur.Work
+	(*Load)(nil),             // 12: spur.Load
+	(*Detail)(nil),           // 13: spur.Detail
+	(*FetchRequest)(nil),     // 14: spur.FetchRequest
+	(*Want)(nil),             // 15: spur.Want
+	(*Pending)(nil),          // 16: spur.Pending
+	(*FetchResponse)(nil),    // 17: spur.FetchResponse
+	(*File)(nil),             // 18: spur.File
+	(*Location)(nil),         // 19: spur.Location
+	(*CountRequest)(nil),     // 20: spur.CountRequest
+	(*CountResponse)(nil),    // 21: spur.CountResponse
+	(*ShardCount)(nil),       // 22: spur.ShardCount
+	(*Group)(nil),            // 23: spur.Group
+	(*LookupRequest)(nil),    // 24: spur.LookupRequest
+	(*LookupResponse)(nil),   // 25: spur.LookupResponse
+	(*Found)(nil),            // 26: spur.Found
+	(*DigestRequest)(nil),    // 27: spur.DigestRequest
+	(*DigestResponse)(nil),   // 28: spur.DigestResponse
+	(*RepoDigest)(nil),       // 29: spur.RepoDigest
+	(*Cursor)(nil),           // 30: spur.Cursor
+	(*ExportCursor)(nil),     // 31: spur.ExportCursor
+	(*ExportPlace)(nil),      // 32: spur.ExportPlace
+	(*RehearseRequest)(nil),  // 33: spur.RehearseRequest
+	(*RehearseResponse)(nil), // 34: spur.RehearseResponse
+	nil,                      // 35: spur.SearchRequest.ResumeEntry
+	nil,                      // 36: spur.SearchResponse.OversizedEntry
+	nil,                      // 37: spur.CountResponse.OversizedEntry
+	(*AccessChange)(nil),     // 38: spur.AccessChange
 }
 var file_search_proto_depIdxs = []int32{
 	6,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -3139,11 +3254,11 @@ var file_search_proto_depIdxs = []int32{
 	3,  // 5: spur.RefScope.terms:type_name -> spur.RefTerm
 	1,  // 6: spur.SearchRequest.view:type_name -> spur.View
 	13, // 7: spur.SearchRequest.detail:type_name -> spur.Detail
-	33, // 8: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	35, // 8: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
 	9,  // 9: spur.Scans.list:type_name -> spur.SearchResponse
 	12, // 10: spur.Scans.load:type_name -> spur.Load
 	10, // 11: spur.SearchResponse.hits:type_name -> spur.Hit
-	34, // 12: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	36, // 12: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	11, // 13: spur.SearchResponse.work:type_name -> spur.Work
 	18, // 14: spur.Hit.file:type_name -> spur.File
 	1,  // 15: spur.FetchRequest.view:type_name -> spur.View
@@ -3158,7 +3273,7 @@ var file_search_proto_depIdxs = []int32{
 	1,  // 24: spur.CountRequest.view:type_name -> spur.View
 	0,  // 25: spur.CountRequest.by:type_name -> spur.CountRequest.By
 	22, // 26: spur.CountResponse.counts:type_name -> spur.ShardCount
-	35, // 27: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	37, // 27: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
 	11, // 28: spur.CountResponse.work:type_name -> spur.Work
 	23, // 29: spur.ShardCount.groups:type_name -> spur.Group
 	15, // 30: spur.LookupRequest.wants:type_name -> spur.Want
@@ -3168,21 +3283,24 @@ var file_search_proto_depIdxs = []int32{
 	30, // 34: spur.ExportCursor.search:type_name -> spur.Cursor
 	32, // 35: spur.ExportCursor.places:type_name -> spur.ExportPlace
 	15, // 36: spur.ExportPlace.partly:type_name -> spur.Want
-	7,  // 37: spur.Shards.Search:input_type -> spur.SearchRequest
-	14, // 38: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	20, // 39: spur.Shards.Count:input_type -> spur.CountRequest
-	24, // 40: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	27, // 41: spur.Shards.Digest:input_type -> spur.DigestRequest
-	8,  // 42: spur.Shards.Search:output_type -> spur.Scans
-	17, // 43: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	21, // 44: spur.Shards.Count:output_type -> spur.CountResponse
-	25, // 45: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	28, // 46: spur.Shards.Digest:output_type -> spur.DigestResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	38, // 37: spur.RehearseRequest.change:type_name -> spur.AccessChange
+	7,  // 38: spur.Shards.Search:input_type -> spur.SearchRequest
+	14, // 39: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	20, // 40: spur.Shards.Count:input_type -> spur.CountRequest
+	24, // 41: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	27, // 42: spur.Shards.Digest:input_type -> spur.DigestRequest
+	33, // 43: spur.Shards.Rehearse:input_type -> spur.RehearseRequest
+	8,  // 44: spur.Shards.Search:output_type -> spur.Scans
+	17, // 45: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	21, // 46: spur.Shards.Count:output_type -> spur.CountResponse
+	25, // 47: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	28, // 48: spur.Shards.Digest:output_type -> spur.DigestResponse
+	34, // 49: spur.Shards.Rehearse:output_type -> spur.RehearseResponse
+	44, // [44:50] is the sub-list for method output_type
+	38, // [38:44] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3190,13 +3308,14 @@ func file_search_proto_init() {
 	if File_search_proto != nil {
 		return
 	}
+	file_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

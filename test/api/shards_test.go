@@ -73,3 +73,31 @@ func TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing(t *testing.T)
 		return err
 	})
 }
+
+func TestAHugeRepositorysChangesAreRehearsedAndHoldOnceAnswered(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--shards", "1", "--nodes", "2", "--replicas", "2")
+	w := newWorld(t, cluster)
+	contents := numbered(2100, "filler")
+	contents["f"] = w.expand("@word\n")
+	w.push("r", contents)
+	stranger := w.as(w.admin.As(""))
+
+	w.patch("r", contract.Patch{"public": true})
+	stranger.reads(true)
+	w.patch("r", contract.Patch{"stars": 50_000})
+	stranger.reads(true)
+	w.patch("r", contract.Patch{"public": false})
+	stranger.reads(false)
+	w.reads(true)
+	w.patch("r", contract.Patch{"readers": []string{}})
+	w.reads(false)
+	w.remove("r")
+	w.as(w.admin).reads(false)
+
+	for _, process := range cluster.Processes("shard") {
+		rehearsed, err := process.Metric(t.Context(), "spur_rehearsed_steps_total")
+		require.NoError(t, err)
+		require.Positive(t, rehearsed, "on a busy machine, a replica may be late for some")
+	}
+}

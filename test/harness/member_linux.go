@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -105,16 +102,7 @@ func (m *Member) Addresses() (calls, metrics string) { return m.listen, m.metric
 
 // Metric returns the value of one of the member's metrics that has no labels.
 func (m *Member) Metric(ctx context.Context, name string) (float64, error) {
-	text, err := (&contract.Client{URL: "http://" + m.metrics}).Do(ctx, http.MethodGet, "/metrics", nil, nil)
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(text)) {
-		if value, ok := strings.CutPrefix(line, name+" "); ok {
-			return strconv.ParseFloat(strings.TrimSpace(value), 64)
-		}
-	}
-	return 0, fmt.Errorf("%s has no metric %s", m.Name, name)
+	return Process{Name: m.Name, Metrics: m.metrics}.Metric(ctx, name)
 }
 
 func (m *Member) healthy(ctx context.Context) error {

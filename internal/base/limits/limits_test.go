@@ -38,7 +38,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
 
 		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
-		int64(limits.GrantWaitTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.Syncs, api.MaxSyncList,
+		int64(limits.GrantWaitTime), int64(limits.RehearsalTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.Syncs, api.MaxSyncList,
 
 		limits.ReadRequestBytes, limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
 	}, stated)

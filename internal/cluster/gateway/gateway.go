@@ -65,8 +65,9 @@ type Searcher interface {
 type Config struct {
 	Catalog  Catalog
 	Searcher Searcher
-	// Survey is fanout.Router's.
-	Survey func(context.Context, wire.Point) []fanout.Holders
+	// Survey and Rehearse are fanout.Router's.
+	Survey   func(context.Context, wire.Point) []fanout.Holders
+	Rehearse func(ctx context.Context, change *wire.AccessChange, epoch uint64)
 	// Queue is shared with the Searcher.
 	Queue    *admit.Queue
 	Ingester *ingest.Ingester

@@ -29,8 +29,6 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 		return nil, err
 	}
 	command.Pass = pass
-	ctx, cancel := c.briefly()
-	defer cancel()
 	if c.account.Writes() {
 		defer time.AfterFunc(slowWrite, c.endTurn).Stop()
 	}
@@ -39,7 +37,11 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	if bytes.Equal(command.ByToken, command.GetRevokeTokens().GetHash()) {
 		command.ByToken = nil
 	}
-	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
+	result, err := s.sendRehearsed(c.r.Context(), command, func() (*wire.Result, error) {
+		ctx, cancel := c.briefly()
+		defer cancel()
+		return caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
+	})
 	if err != nil {
 		return nil, err
 	}

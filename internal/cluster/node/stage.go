@@ -164,6 +164,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
+		r.retire(r.engine.RehearsePublication(s.ctx, s.push.Seq)) // Any other failure only leaves the work to the step.
 		r.finish(s)
 	}
 	if s.abandoned.Load() {

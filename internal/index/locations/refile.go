@@ -2,6 +2,7 @@ package locations
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/access"
@@ -25,6 +26,31 @@ func (f Filing) Of(at Ref) Event {
 	e.Withdraws = !f.Word.IsPublic() && f.Word.List() != e.Word.List()
 	e.Word, e.Owner, e.Epoch = f.Word, f.Owner, f.Epoch
 	return e
+}
+
+// OfStaged returns the event that publishes one of a push's. A tombstone only gets the epoch.
+func (f Filing) OfStaged(e Event) Event {
+	e.Epoch = f.Epoch
+	if e.Word != 0 {
+		e.Word, e.Owner = f.Word, f.Owner
+	}
+	return e
+}
+
+// Since yields a repository's events after an epoch, with its tombstones. Those of one location come oldest first.
+func (s Stack) Since(repo uint32, epoch uint64) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		for _, r := range s {
+			if r.LastEpoch() <= epoch {
+				continue
+			}
+			for n, row := range slices.Backward(r.events) {
+				if row.repo == repo && r.stamped(row.epoch) > epoch && !yield(Ref{r, uint32(n)}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // IsWorthRefiling reports whether Refile is quicker than Build for so many of the run's positions.
@@ -59,18 +85,11 @@ func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to
 	return refiled, nil
 }
 
-// RefileAll is Refile for all events of a push's run, which no search has seen. Its tombstones only get the epoch.
+// RefileAll is Refile for all events of a push's run, which no search has seen.
 func (r *Run) RefileAll(ctx context.Context, base disk.Path, to Filing) (*Run, error) {
 	events := segment.NewSubset(uint32(r.Len()))
 	events.AddRange(0, uint32(r.Len()))
-	refiled, err := r.refile(ctx, base, &events, true, func(at Ref) Event {
-		e := at.Event()
-		e.Epoch = to.Epoch
-		if e.Word != 0 {
-			e.Word, e.Owner = to.Word, to.Owner
-		}
-		return e
-	})
+	refiled, err := r.refile(ctx, base, &events, true, func(at Ref) Event { return to.OfStaged(at.Event()) })
 	if err != nil {
 		return nil, err
 	}

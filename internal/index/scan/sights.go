@@ -89,7 +89,9 @@ func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer 
 	d := derivation{Sights: all, horizon: horizon, pacer: pacer, earlier: earlier}
 	for i, run := range stack {
 		all.lives[i] = d.livesOf(run, stack[i+1:])
-		all.lastEpoch = max(all.lastEpoch, run.LastEpoch())
+		if epoch := run.LastEpoch(); epoch != segment.Undated {
+			all.lastEpoch = max(all.lastEpoch, epoch)
+		}
 	}
 	for i := range contents {
 		all.contents[i] = d.sightsOf(&contents[i])

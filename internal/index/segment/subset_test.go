@@ -62,5 +62,17 @@ func TestEndingsGiveWhatAnEarlierEpochHad(t *testing.T) {
 	require.Equal(t, []uint32{703, 702, 701}, slices.Collect(all.At(epochs-kept)))
 	require.Equal(t, []uint32{1000, 999}, slices.Collect(all.At(998)))
 	require.Equal(t, []uint32{999}, slices.Collect(earlier.At(998)))
-	require.Less(t, len(slices.Concat(all...)), 2*kept, "those before the horizon go")
+	count := 0
+	for _, batch := range all {
+		count += len(batch.endings)
+	}
+	require.Less(t, count, 2*kept, "those before the horizon go")
+}
+
+func TestUndatedEndingsComeAfterThoseThatWereAddedMeanwhile(t *testing.T) {
+	all := Endings{}.With([]Ending{{1, Undated, 1}, {Undated, Undated, 2}, {1, 3, 3}}, 0)
+	all = all.With([]Ending{{1, 5, 4}}, 0).Dated(7).With([]Ending{{1, 6, 5}}, 0).With([]Ending{{1, 9, 6}}, 0)
+	for epoch, want := range map[uint64][]uint32{2: {6, 1, 5, 4, 3}, 4: {6, 1, 5, 4}, 5: {6, 1, 5}, 6: {6, 1}, 7: {6}, 9: nil} {
+		require.Equal(t, want, slices.Collect(all.At(epoch)), "epoch %d", epoch)
+	}
 }

@@ -45,7 +45,8 @@ func (s *Shard) Apply(step Step) error {
 		s.advance(step)
 		return nil
 	}
-	c := change{Shard: s, step: step}
+	s.expireRehearsals()
+	c := change{Shard: s, ctx: context.Background(), step: step}
 	defer func() { letGo(c.made) }()
 	if err := locations.Guard(c.prepare); err != nil {
 		return fmt.Errorf("epoch %d: %w", step.Epoch, s.current.stack.Diagnose(err))
@@ -105,13 +106,19 @@ func (s *Shard) advance(step Step) {
 }
 
 // change works out a step's version without touching the shard, whose write lock is held.
+// A rehearsal makes its runs with one too, which has neither a step nor the lock.
 type change struct {
 	*Shard
+	ctx  context.Context
 	step Step
 
 	loose []locations.Event // not yet in added
 	added []run             // in order
-	made  []run             // those that the change itself built
+	made  []run             // those that the change must let go of
+
+	// rehearsed is the rehearsal whose outlook spares the step most work, by so many events. It may be nil.
+	rehearsed *rehearsal
+	spared    int
 
 	contents []content
 	runs     []run // nil if the version stays
@@ -138,17 +145,35 @@ func (c *change) prepare() error {
 		return err
 	}
 	c.contents = slices.Clone(c.current.contents)
-	for _, r := range c.added {
-		for i := range c.contents {
-			c.contents[i] = c.contents[i].promote(r.Run)
-		}
+	for i := range c.contents {
+		c.contents[i] = c.promote(c.contents[i])
 	}
 	c.runs = slices.Concat(c.current.runs, c.added)
 	if err := c.mergeNewest(); err != nil {
 		return err
 	}
-	c.sights = c.nextSights(c.contents, c.runs)
+	var prepared []*scan.Sights
+	if c.rehearsed != nil {
+		prepared = append(prepared, c.rehearsed.outlook.sights.Dated(c.step.Epoch))
+	}
+	c.sights = c.nextSights(c.contents, c.runs, prepared...)
 	return nil
+}
+
+// promote returns a segment with the promotions that the added runs call for.
+func (c *change) promote(in content) content {
+	var covered []run
+	if c.rehearsed != nil {
+		if gained, isKnown := c.rehearsed.outlook.gained[in.Segment]; isKnown {
+			in, covered = in.with(gained), c.rehearsed.runs
+		}
+	}
+	for _, r := range c.added {
+		if !slices.Contains(covered, r) {
+			in = in.promote(r.Run)
+		}
+	}
+	return in
 }
 
 // rewrite adds one of any number of events. Their memory is bounded, since they become a run whenever they are many.
@@ -185,18 +210,32 @@ func (c *change) publish(seq uint64) error {
 	for id := range p.unclassified {
 		return &NoContentError{seq, scan.NoContent(id)}
 	}
-	word, owner := c.wordAt(p.repo, c.step.Epoch)
-	c.auditDue = c.auditDue || p.word.IsPublic() && !word.IsPublic() // Its content was staged in public partitions.
-	published := func(e locations.Event) locations.Event {
-		e.Epoch = c.step.Epoch
-		if e.Word != 0 {
-			e.Word, e.Owner = word, owner
-		}
-		return e
+	to := c.filingAt(p.repo, c.step.Epoch)
+	c.auditDue = c.auditDue || p.word.IsPublic() && !to.Word.IsPublic() // Its content was staged in public partitions.
+	runs := p.runs
+	if eventCount(runs) >= rehearsedPush {
+		c.outdateRehearsals(p.repo)
 	}
-	for _, r := range p.runs {
-		if word != p.word || owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
-			if err := c.refileStaged(r, locations.Filing{Word: word, Owner: owner, Epoch: c.step.Epoch}); err != nil {
+	if r := c.rehearsalOf(p.repo, p, to); r.isReady() {
+		runs = runs[len(r.runs):]
+		if err := c.perform(r); err != nil {
+			return err
+		}
+	}
+	if err := c.publishRuns(p, runs, to); err != nil {
+		return err
+	}
+	for _, e := range p.loose {
+		c.loose = append(c.loose, to.OfStaged(e))
+	}
+	return nil
+}
+
+// publishRuns adds one run for each of some that a push has staged.
+func (c *change) publishRuns(p *stagedPush, runs []run, to locations.Filing) error {
+	for _, r := range runs {
+		if to.Word != p.word || to.Owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
+			if err := c.refileStaged(r, to); err != nil {
 				return err
 			}
 			continue
@@ -204,11 +243,8 @@ func (c *change) publish(seq uint64) error {
 		if err := c.seal(); err != nil {
 			return err
 		}
-		r.SetStamp(c.step.Epoch)
+		r.SetStamp(to.Epoch)
 		c.added = append(c.added, r)
-	}
-	for _, e := range p.loose {
-		c.loose = append(c.loose, published(e))
 	}
 	return nil
 }
@@ -218,7 +254,7 @@ func (c *change) seal() error {
 	if len(c.loose) == 0 {
 		return nil
 	}
-	r, err := c.buildRun(context.Background(), c.loose)
+	r, err := c.buildRun(c.ctx, c.loose)
 	if err != nil {
 		return err
 	}
@@ -238,7 +274,7 @@ func (c *change) mergeNewest() error {
 	if from == len(c.runs)-1 {
 		return nil
 	}
-	merged, err := c.mergeRuns(context.Background(), c.runs[from:], c.progress.Horizon, from == 0, false)
+	merged, err := c.mergeRuns(c.ctx, c.runs[from:], c.progress.Horizon, from == 0, false)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,12 @@ func BenchmarkHugeRepository(b *testing.B) {
 		b.ReportMetric(float64(spent.cpu.Milliseconds()), label+"-ms")
 	}
 	step := func(label string, u *wire.Update) {
+		timed(label+"-rehearsal", func(ctx context.Context) error {
+			if len(u.Published) > 0 {
+				return n.RehearsePublication(ctx, u.Published[0])
+			}
+			return n.Rehearse(ctx, u.Access[0])
+		})
 		timed(label, func(context.Context) error { return n.log(u) })
 		clock = clock.Add(time.Minute)
 		timed(label+"-merges", func(ctx context.Context) error { return maintainNow(ctx, n.Shard) })

@@ -23,11 +23,7 @@ type former struct {
 
 // keepFormer is called just before a step's version is installed. The caller holds write.
 func (c *change) keepFormer() {
-	events := 0
-	for _, r := range c.added {
-		events += r.Len()
-	}
-	if events >= largeStep && !c.current.outdated {
+	if eventCount(c.added) >= largeStep && !c.current.outdated {
 		c.current.refs.Add(1)
 		c.setFormer(former{c.current, c.step.Epoch, c.now()})
 	}

@@ -41,6 +41,10 @@ func (s *Shard) nextJob() job {
 	s.write.Lock()
 	defer s.write.Unlock()
 	s.expireFormer()
+	s.expireRehearsals()
+	if next := s.nextOutlook(); next != nil {
+		return next
+	}
 	quiet := s.now().Sub(s.changed)
 	s.unsettled.Store(s.auditDue || s.wouldMerge())
 	if !s.unsettled.Load() {

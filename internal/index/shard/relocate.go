@@ -67,7 +67,9 @@ func (r *Relocator) flush(ctx context.Context) error {
 	for i := range contents {
 		contents[i] = contents[i].promote(built.Run)
 	}
-	s.setFormer(former{}) // It lacks these locations.
+	// Both lack these locations.
+	s.setFormer(former{})
+	s.dropRehearsals(func(*rehearsal) bool { return true })
 	s.install(contents, append(slices.Clip(s.current.runs), built), nil)
 	return nil
 }

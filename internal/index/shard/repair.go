@@ -113,7 +113,7 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 		var runs []run
 		if !loss.Locations && len(s.current.runs) > 0 {
 			loss.Repos = s.reposWithoutContent()
-			c := change{Shard: s, step: Step{Position: s.progress.Position}}
+			c := change{Shard: s, ctx: ctx, step: Step{Position: s.progress.Position}}
 			defer func() { letGo(c.made) }()
 			for _, repo := range loss.Repos {
 				if err := c.changeAccess(&wire.AccessChange{Repo: repo}, nil); err != nil {

@@ -3,29 +3,196 @@ package shard
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/test/knownbug"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
 )
+
+func (w *world) rehearse(repo uint32, word access.Word) {
+	for _, s := range w.shards {
+		require.NoError(w.t, s.Rehearse(w.t.Context(), &wire.AccessChange{Repo: repo, Word: uint32(word)}))
+	}
+}
+
+// reserve makes the owners of some reader lists known, as the entry that puts a change off does.
+func (w *world) reserve(lists ...uint32) {
+	u := new(wire.Update)
+	for _, list := range lists {
+		u.Lists = append(u.Lists, &wire.ListOwner{List: list, Owner: ownerOfList(list)})
+	}
+	w.apply(u)
+}
+
+// allocatedByStep applies an entry to the only shard.
+func (w *world) allocatedByStep(u *wire.Update) uint64 {
+	w.append(u)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.NoError(w.t, w.shards[0].Apply(stepOf(u, 0)))
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
 
 // The leader waits only seconds for a step. What a step allocates stands for its work.
 func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
-	knownbug.Expect(t, "a change of settings rewrites all of a repository's locations in one step, so a huge one's makes shards missing")
-	allocatedFor := func(count int) uint64 {
-		w, files := newWorld(t, 1), map[string]string{}
-		for i := range count {
-			files[fmt.Sprint("src/file", i)] = "alpha\n"
+	words := []access.Word{access.Private(1), access.Private(2), public, access.Public(1, 50_000), access.Public(2, 50_000), 0}
+	allocatedFor := func(count int) (byWord []uint64) {
+		w := newWorld(t, 1)
+		w.push(1, filesOfEveryRole(count, "alpha"))
+		w.reserve(1, 2)
+		for i, word := range words {
+			w.rehearse(1, word)
+			// Pushes and merges come between the rehearsal and its step.
+			w.push(1, map[string]string{fmt.Sprintf("src/f%d.go", 4*i): "changed\n"})
+			if i == 0 {
+				w.clock.Add(int64(keepRehearsalFor / 2))
+				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
+			}
+			w.push(2, map[string]string{"other.go": fmt.Sprintln("shared", i)})
+			byWord = append(byWord, w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}))
 		}
-		w.push(1, files)
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		w.setWord(1, access.Private(1))
-		runtime.ReadMemStats(&after)
-		return after.TotalAlloc - before.TotalAlloc
+		return byWord
 	}
-	const slack = 1 << 20
-	require.Less(t, allocatedFor(20_000), 2*allocatedFor(200)+slack)
+	const slack = 1 << 18
+	small, huge := allocatedFor(200), allocatedFor(unlessShort(20_000, 5000))
+	for i := range words {
+		require.Less(t, huge[i], 2*small[i]+slack, "change %d", i)
+	}
+}
+
+func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
+	allocatedFor := func(count int, word access.Word) uint64 {
+		w := newWorld(t, 1)
+		w.push(1, filesOfEveryRole(count, "old"))
+		p := w.newPush(1, numbered(2*count, "new"))
+		w.stage(p, p.ops)
+		w.setWord(1, word)
+		require.NoError(t, w.shards[0].rehearseIfPacked(t.Context(), p.Seq, unlessShort(rehearsedPush, 0)))
+		return w.allocatedByStep(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	}
+	const slack = 1 << 17
+	for _, word := range []access.Word{public, access.Private(1)} {
+		require.Less(t, allocatedFor(unlessShort(rehearsedPush/2, maxLooseEvents), word), allocatedFor(2, word)+slack)
+	}
+}
+
+// A file that is removed in between may be a secret that had to go before the repository was made public.
+func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
+	t.Parallel()
+	for name, words := range map[string][2]access.Word{
+		"hidden": {public, access.Private(2)}, "shown": {access.Private(2), public}, "starred": {public, access.Public(1, 50_000)},
+		"granted": {access.Private(2), access.Private(1)}, "deleted": {public, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1)
+			w.setWord(1, words[0])
+			w.reserve(1, 2)
+			files := filesOfEveryRole(hugeFiles, "huge")
+			files["secret.go"] = "swordfish\n"
+			w.push(1, files)
+			w.rehearse(1, words[1])
+			w.push(1, map[string]string{"secret.go": deleted, "tests/f1202.py": "huge 11 again\n"})
+			w.push(2, filesOfEveryRole(30, "other"))
+			require.True(t, w.shards[0].rehearsals[0].isReady())
+			w.setWord(1, words[1])
+			require.Empty(t, w.shards[0].rehearsals)
+
+			for _, run := range []scan.Run{{}, member(1)} {
+				found := w.search(all(w.now("content:swordfish")), run)
+				require.Empty(t, found.Hits)
+				require.Zero(t, found.Work.GetCandidates())
+			}
+			w.checkPathsAndText(w.epoch())
+			w.checkPathsAndText(w.epoch() - 1)
+		})
+	}
+}
+
+func TestARehearsalThatNoStepFollowsIsFreed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, filesOfEveryRole(20, "huge"))
+	for owner := range uint32(2 * maxRehearsals) {
+		w.rehearse(1, access.Public(2+owner, 0))
+	}
+	require.Len(t, s.rehearsals, maxRehearsals)
+	w.checkPathsAndText(w.epoch())
+	w.clock.Add(int64(keepRehearsalFor))
+	require.NoError(t, maintainNow(t.Context(), s))
+	require.Empty(t, s.rehearsals)
+}
+
+func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(unlessShort(*histories/2, 3)) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h := rehearsingHistory{history: newHistory(t, seed), rehearsed: map[*testPush]bool{}}
+			h.reserve(1, 2, 3, 4, 5)
+			for range unlessShort(120, 30) {
+				h.act()
+				pick(h.Rand, h.rehearseChange, h.rehearsePush, h.makeChange, h.ask, func() {})()
+			}
+			h.finish()
+		})
+	}
+}
+
+// rehearsingHistory also rehearses steps, which come any number of moves later, or never.
+type rehearsingHistory struct {
+	*history
+	changes   []*wire.AccessChange
+	rehearsed map[*testPush]bool
+}
+
+func (h *rehearsingHistory) rehearseChange() {
+	if len(h.repos) > 0 {
+		change := &wire.AccessChange{Repo: pick(h.Rand, h.repos...), Word: pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0)}
+		h.rehearse(change.Repo, access.Word(change.Word))
+		h.changes = append(h.changes, change)
+	}
+}
+
+func (h *rehearsingHistory) makeChange() {
+	if len(h.changes) < 3 {
+		return
+	}
+	change := h.changes[0]
+	h.changes = h.changes[1:]
+	if !slices.Contains(h.repos, change.Repo) {
+		return
+	}
+	if change.Word == 0 {
+		h.repos = slices.DeleteFunc(h.repos, func(repo uint32) bool { return repo == change.Repo })
+		h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == change.Repo })
+	}
+	h.apply(&wire.Update{Access: []*wire.AccessChange{change}})
+}
+
+// rehearsePush packs a push's events into a run, as if they were many.
+func (h *rehearsingHistory) rehearsePush() {
+	if len(h.pending) == 0 {
+		return
+	}
+	p := pick(h.Rand, h.pending...)
+	if h.rehearsed[p] {
+		return
+	}
+	h.rehearsed[p] = true
+	h.stageSome(p, len(h.unstaged[p]))
+	for _, s := range h.shards {
+		if staged := s.staged[p.Seq]; len(staged.loose) > 0 {
+			packed, err := s.buildRun(h.t.Context(), staged.loose)
+			require.NoError(h.t, err)
+			staged.replace(len(staged.loose), 0, packed)
+		}
+		require.NoError(h.t, s.rehearseIfPacked(h.t.Context(), p.Seq, 1))
+	}
 }

@@ -93,6 +93,7 @@ type Shard struct {
 	// Under write.
 	pins       map[blob.ID]int // counts the staged pushes' pins
 	staged     map[uint64]*stagedPush
+	rehearsals []*rehearsal
 	changed    time.Time // when content or locations last came
 	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
@@ -236,6 +237,7 @@ func (s *Shard) Close() error {
 	for seq := range s.staged {
 		s.unstage(seq)
 	}
+	s.dropRehearsals(func(*rehearsal) bool { return true })
 	s.setFormer(former{})
 	s.mu.Lock()
 	v := s.current

@@ -396,6 +396,22 @@ func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, er
 	return at.run(r), nil
 }
 
+// retained returns a copy of runs, for which letGo must be called too.
+func retained(runs []run) []run {
+	for _, r := range runs {
+		r.hold()
+		r.Retain()
+	}
+	return slices.Clone(runs)
+}
+
+func eventCount(runs []run) (events int) {
+	for _, r := range runs {
+		events += r.Len()
+	}
+	return events
+}
+
 func letGo(runs []run) {
 	for _, r := range runs {
 		r.letGo()
@@ -421,6 +437,7 @@ func (s *Shard) unstage(seq uint64) {
 		return
 	}
 	delete(s.staged, seq)
+	s.dropRehearsals(func(r *rehearsal) bool { return r.push == p })
 	if p.isHuge {
 		s.hugePushes--
 	}

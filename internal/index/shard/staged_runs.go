@@ -97,3 +97,16 @@ func (p *stagedPush) replace(events, runs int, with run) {
 	letGo(p.runs[kept:])
 	p.runs = append(p.runs[:kept], with)
 }
+
+func (p *stagedPush) packedEvents() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return eventCount(p.runs)
+}
+
+// retainedRuns returns the push's runs. The caller must let go of them.
+func (p *stagedPush) retainedRuns() []run {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return retained(p.runs)
+}

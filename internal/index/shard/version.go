@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"iter"
@@ -291,7 +292,7 @@ func (s *Shard) prepareSights(ctx context.Context, change func(*version) ([]cont
 	return scan.NewSights(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.sights), ctx.Err()
 }
 
-// with returns c with more promotions, which need not be sorted.
+// with returns c with more promotions.
 func (c content) with(gained scan.Promotions) content {
 	if len(gained) == 0 {
 		return c
@@ -299,34 +300,44 @@ func (c content) with(gained scan.Promotions) content {
 	all := scan.Promotions{}
 	maps.Copy(all, c.promoted)
 	for tier, docs := range gained {
-		docs = append(docs, all[tier]...)
-		slices.Sort(docs)
-		all[tier] = slices.Compact(docs)
+		all[tier] = docs.Union(all[tier])
 	}
 	c.promoted = all
 	return c
 }
 
-// promote returns c with the promotions that a run calls for, by walking whichever is quicker.
+// promote returns c with the promotions that a run calls for.
 func (c content) promote(r *locations.Run) content {
-	const lookupsPerProbe = 8
-	if r.Positions() == 0 {
-		return c
-	}
+	return c.with(c.promotionsFor(locations.Stack{r}, sched.NewPacer(context.Background())))
+}
+
+// promotionsFor returns those that some runs call for. For each, it walks whichever is quicker.
+func (c content) promotionsFor(runs locations.Stack, pacer *sched.Pacer) scan.Promotions {
+	const perBlob, lookupsPerProbe = 100 * time.Nanosecond, 8
 	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
-	if int(c.Len()) < r.Blobs()/lookupsPerProbe {
-		for doc := range c.Len() {
-			span, _ := r.Span(c.Key(doc).ID)
-			unpromoted.Promote(gained, doc, span.Tiers())
-		}
-	} else {
-		for id, tiers := range r.BlobTiers() {
-			if doc, ok := c.Find(id); ok {
-				unpromoted.Promote(gained, doc, tiers)
+	for _, r := range runs {
+		switch {
+		case r.Positions() == 0:
+		case int(c.Len()) < r.Blobs()/lookupsPerProbe:
+			for doc := range c.Len() {
+				pacer.Did(perBlob)
+				span, _ := r.Span(c.Key(doc).ID)
+				unpromoted.Promote(gained, doc, span.Tiers())
+			}
+		default:
+			for id, tiers := range r.BlobTiers() {
+				pacer.Did(perBlob)
+				if doc, ok := c.Find(id); ok {
+					unpromoted.Promote(gained, doc, tiers)
+				}
 			}
 		}
 	}
-	return c.with(gained)
+	for tier, docs := range gained {
+		slices.SortFunc(docs, sched.Paced(pacer, cmp.Compare[uint32]))
+		gained[tier] = slices.Compact(docs)
+	}
+	return gained
 }
 
 // latest is an epoch at which every event counts.

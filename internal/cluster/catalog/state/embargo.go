@@ -79,14 +79,17 @@ func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	})
 }
 
-// beginEmbargo is called before a change that adds readers. It does nothing unless a
-// commit that has already been replaced is searchable, or is still to become so.
+// beginEmbargo is called before a change that adds readers.
 func (t *txn) beginEmbargo(repo *wire.Repo, sameTeamsFrom uint64) {
-	last := repo.Acknowledged.GetNumber()
-	if last < 2 || last == repo.Indexed.GetNumber() {
-		return
+	if hasReplacedCommit(repo) {
+		t.embargoFor([]awaiting{{repo.Id, repo.Acknowledged.Number, repo.Word}}, sameTeamsFrom)
 	}
-	t.embargoFor([]awaiting{{repo.Id, last, repo.Word}}, sameTeamsFrom)
+}
+
+// hasReplacedCommit reports whether a commit that has already been replaced is searchable, or is still to become so.
+func hasReplacedCommit(repo *wire.Repo) bool {
+	last := repo.Acknowledged.GetNumber()
+	return last >= 2 && last != repo.Indexed.GetNumber()
 }
 
 // awaiting is a repository's last pending push, with its Word before a change.

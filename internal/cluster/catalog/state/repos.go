@@ -229,12 +229,17 @@ func (t *txn) forgetOwner(buried key) {
 	}
 }
 
+// letGoOfList ends the use that wordOf took of a Word's reader list, once the horizon has passed.
+func (t *txn) letGoOfList(word access.Word) {
+	if word.List() != 0 {
+		t.later(tableAtHorizon, choreUnlist, listKey(word.List()))
+	}
+}
+
 // setWord gives a repository a Word, and lets go of its old one's reader list.
 func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 	old := access.Word(repo.Word)
-	if old.List() != 0 {
-		t.later(tableAtHorizon, choreUnlist, listKey(old.List()))
-	}
+	t.letGoOfList(old)
 	if word == old {
 		return
 	}

@@ -141,6 +141,9 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkHostID(cmd), t.checkPass(cmd)); err != nil {
 		return err
 	}
+	if t.putOff(cmd, result) {
+		return nil
+	}
 	return t.command(cmd, result)
 }
 
