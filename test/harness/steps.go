@@ -23,7 +23,8 @@ func (s *Spawned) RunSteps(steps int, done func() bool, dirs ...string) (state s
 			s.t.Fatalf("%s is stuck %d steps early", s.Name, steps)
 		}
 		s.freeze()
-		if state = describeFolders(dirs); state != last {
+		state = describeFolders(dirs)
+		if state != last {
 			last = state
 			steps--
 		}

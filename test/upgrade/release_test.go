@@ -218,7 +218,8 @@ func TestACursorOfTheEarlierReleaseGoesOn(t *testing.T) {
 			for _, result := range page.Results {
 				blobs = append(blobs, result.Blob)
 			}
-			if search.Cursor = page.Cursor; page.Cursor == "" {
+			search.Cursor = page.Cursor
+			if page.Cursor == "" {
 				break
 			}
 		}
