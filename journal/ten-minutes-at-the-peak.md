@@ -7,3 +7,24 @@
 One machine can't tell them apart. At this width its cores are full, so every wait is a wait for a core. It has no other tenants, and its store isn't 14 hosts that 1,008 shards send checkpoints to.
 
 The smallest cluster that has shown a spell is that of the first runs: 1,008 shards in 504 processes, with 8 gateways. It holds the peak for ten minutes, with the checker in two of them. Every machine notes its used and stolen time each second, and the gateways' stages are read every 20 s.
+
+## The answer
+
+**A gateway whose cores are taken by other tenants sets everybody's tail.** This is one run of 42a7b6e1, with `--repos 40000` (3.8 GB, which the pushes more than doubled), signed-in callers and 5% weak regexes.
+
+| Over the ten minutes | p50 | p99 | p99.9 |
+|---|---|---|---|
+| 281,519 searches, of which 0.03% got 429 | 50 ms | 261 ms | 595 ms |
+| A push is acknowledged | 0.41 s | 1.18 s | 1.69 s |
+| It is searchable | 0.96 s | 1.79 s | 2.27 s |
+
+| Time stolen from the worst gateway | Spans of 20 s | A page's p99 in the gateways: least, median, most |
+|---|---|---|
+| Under 20% | 5 | 90, 103, 135 ms |
+| 20 to 40% | 13 | 127, 178, 440 ms |
+| Over 40% | 12 | 152, 250, 501 ms |
+
+Every wide search waits for every owner: a part took 20 ms at p50 and 99 at p99, and the slowest of the eight 38 and 181. The one gateway whose counters I read bypassed an owner for 10% of its parts, and raced one for under 2%.
+Owners had been tested against a steady delay. A machine that stops for tens of milliseconds at a time is quick often enough to keep its ranges.
+
+The other two guesses found no support. The worst spans came before the checker began, and the time inside shards' handlers stayed between 3 and 5 ms at p99 throughout. In every span some shard machine lost about half of its time too, also in those with a p99 of 90 ms, so hedges among replicas do their job. The checker found no broken promise.
