@@ -28,7 +28,7 @@ const (
 // Store reads and writes trees through one cache. It is safe for concurrent use.
 type Store struct {
 	objects objstore.Store
-	cache   *lru.Cache[place, *piece]
+	cache   *lru.Cache[place, *cachedPart]
 	// self and dial are set by Share.
 	self string
 	dial func(address string) wire.TreesClient
@@ -44,15 +44,15 @@ type place struct {
 // theIndex is the place.block of a run's index.
 const theIndex = -1
 
-// piece is what is cached: a run's index, with the run's bytes if it is small, or else one block's bytes.
-type piece struct {
+// cachedPart is a run's index, with the run's bytes if it is small, or else one block's bytes.
+type cachedPart struct {
 	blocks []block
 	data   []byte
 }
 
 // NewStore returns a Store whose cache holds at most cacheBytes.
 func NewStore(objects objstore.Store, cacheBytes int) *Store {
-	return &Store{objects: objects, cache: lru.New[place, *piece](cacheBytes)}
+	return &Store{objects: objects, cache: lru.New[place, *cachedPart](cacheBytes)}
 }
 
 // Write stores runs, of one tree or of many, as one object, and returns their references. It is Put, and then Keep for each.
@@ -93,7 +93,7 @@ func (s *Store) Keep(run *Encoded, place *wire.Run) *wire.Run {
 		Object: place.Object, Offset: place.Offset, Length: place.Length, ObjectSize: place.ObjectSize,
 		IndexLength: uint32(run.indexLength), Entries: uint64(run.entries), Salt: uint32(run.salt),
 	}
-	index := &piece{blocks: run.blocks}
+	index := &cachedPart{blocks: run.blocks}
 	if len(run.data) <= wholeRead {
 		index.data, ref.Holder = run.data, s.self
 	}
@@ -101,7 +101,7 @@ func (s *Store) Keep(run *Encoded, place *wire.Run) *wire.Run {
 	return ref
 }
 
-func (s *Store) keep(ref *wire.Run, block int, p *piece) {
+func (s *Store) keep(ref *wire.Run, block int, p *cachedPart) {
 	const blockRowBytes = 40
 	size := cap(p.data)
 	for _, b := range p.blocks {
@@ -111,7 +111,7 @@ func (s *Store) keep(ref *wire.Run, block int, p *piece) {
 }
 
 // index returns a run's index, checked.
-func (s *Store) index(ctx context.Context, ref *wire.Run) (*piece, error) {
+func (s *Store) index(ctx context.Context, ref *wire.Run) (*cachedPart, error) {
 	if p, ok := s.cache.Get(place{ref.Object, ref.Offset, theIndex}); ok {
 		return p, nil
 	}
@@ -138,9 +138,9 @@ func (s *Store) index(ctx context.Context, ref *wire.Run) (*piece, error) {
 }
 
 // parseIndex takes a whole run, or only its index.
-func parseIndex(ref *wire.Run, data []byte) (p *piece, err error) {
+func parseIndex(ref *wire.Run, data []byte) (p *cachedPart, err error) {
 	index := data[max(0, len(data)-int(ref.IndexLength)):]
-	p = new(piece)
+	p = new(cachedPart)
 	if p.blocks, err = decodeIndex(index, int(ref.Length)-int(ref.IndexLength), frame.Salt(ref.Salt)); err != nil || len(data) != int(ref.Length) {
 		return p, err
 	}
@@ -166,7 +166,7 @@ func (s *Store) block(ctx context.Context, ref *wire.Run, i int, b block) ([]byt
 	if _, err := frame.Salt(ref.Salt).Unseal(data); err != nil {
 		return nil, err
 	}
-	s.keep(ref, i, &piece{data: data})
+	s.keep(ref, i, &cachedPart{data: data})
 	return data, nil
 }
 
