@@ -1,6 +1,10 @@
 package access
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/spur-search/spur/internal/wire"
+)
 
 // pageLen is 256 KB of values: small for a laptop, and 610 pages for 40 M.
 const pageLen = 1 << 16
@@ -31,3 +35,23 @@ func (c *column) set(i, v uint32) {
 	}
 	c.all()[i/pageLen][i%pageLen].Store(v)
 }
+
+// wordColumns holds a Word for each id. Repositories and refs are numbered apart, so each has a column, chosen by wire.RefBit.
+type wordColumns [2]column
+
+func (w *wordColumns) get(id uint32) uint32 { return w[id/wire.RefBit].get(id % wire.RefBit) }
+
+func (w *wordColumns) set(id, word uint32) { w[id/wire.RefBit].set(id%wire.RefBit, word) }
+
+// pageStarts returns the first id of each page.
+func (w *wordColumns) pageStarts() (ids []uint32) {
+	for c := range w {
+		for i := range w[c].all() {
+			ids = append(ids, uint32(c)*wire.RefBit+uint32(i)*pageLen)
+		}
+	}
+	return ids
+}
+
+// pageOf returns the page that holds an id.
+func (w *wordColumns) pageOf(id uint32) *page { return w[id/wire.RefBit].all()[id%wire.RefBit/pageLen] }

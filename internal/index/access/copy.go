@@ -17,9 +17,11 @@ func (t *Table) Copy(send func(*wire.AccessPage) error) error {
 	first, history := &wire.AccessPage{Epoch: t.Epoch(), Hash: t.hashes[len(t.hashes)-1], Horizon: t.Horizon()}, t.history
 	t.mu.RUnlock()
 	err := send(first)
-	for i := 0; i < len(t.words.all()) && err == nil; i++ {
-		page := &wire.AccessPage{First: uint32(i * pageLen)}
-		if page.Words, err = t.wordsAt(i, first.Epoch); err == nil {
+	starts := t.words.pageStarts()
+	for i := 0; i < len(starts) && err == nil; i++ {
+		page := &wire.AccessPage{First: starts[i]}
+		page.Words, err = t.wordsAt(starts[i], first.Epoch)
+		if err == nil {
 			err = send(page)
 		}
 	}
@@ -39,16 +41,16 @@ func (t *Table) Copy(send func(*wire.AccessPage) error) error {
 	return err
 }
 
-// wordsAt returns a page of words as it was at an epoch.
-func (t *Table) wordsAt(page int, epoch uint64) ([]uint32, error) {
-	words := t.words.all()[page].values()
+// wordsAt returns the page of words that starts at an id, as it was at an epoch.
+func (t *Table) wordsAt(start uint32, epoch uint64) ([]uint32, error) {
+	words := t.words.pageOf(start).values()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if t.Horizon() > epoch {
 		return nil, ErrOvertaken
 	}
 	for _, c := range slices.Backward(t.after(epoch)) {
-		if int(c.repo/pageLen) == page {
+		if c.repo/pageLen == start/pageLen {
 			words[c.repo%pageLen] = uint32(c.before)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // Table holds each repository's Word at every epoch from its horizon on.
 // It is safe for concurrent use, and reading an unchanged Word takes no lock.
 type Table struct {
-	words  column // by repository
+	words  wordColumns
 	owners column // by reader list
 	// latest holds the epoch of the last change, by a hash of the repository. Read
 	// after the Word, it shows that the Word holds from that epoch on.

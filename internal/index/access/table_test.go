@@ -144,3 +144,24 @@ func TestWhoCanRead(t *testing.T) {
 		}
 	}
 }
+
+func TestRefsHaveWordsOfTheirOwn(t *testing.T) {
+	const repo, ref, farRef = 1, wire.RefBit | 1, wire.RefBit | 100_000
+	table, copied := NewTable(), NewTable()
+	table.Apply(&wire.Update{Epoch: 1, Access: []*wire.AccessChange{{Repo: repo, Word: 1}, {Repo: ref, Word: 2}, {Repo: farRef, Word: 3}}})
+	table.Apply(&wire.Update{Epoch: 2, Access: []*wire.AccessChange{{Repo: ref}}})
+	err := table.Copy(func(page *wire.AccessPage) error {
+		table.Apply(&wire.Update{Epoch: 3, Access: []*wire.AccessChange{{Repo: ref, Word: 4}}})
+		copied.Load(page)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, in := range []*Table{table, copied} {
+		got := [...]Word{in.Word(repo, 2), in.Word(ref, 1), in.Word(ref, 2), in.Word(farRef, 2), in.Word(farRef&^wire.RefBit, 2)}
+		if got != [...]Word{1, 2, 0, 3, 0} {
+			t.Errorf("the words are %v", got)
+		}
+	}
+}
