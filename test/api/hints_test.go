@@ -122,7 +122,7 @@ func habitsAndPasting(w *world) {
 		{`alpine  in:file   org:@`, "in:", `alpine   org:@`, []string{"r/Dockerfile:1"}},
 		{`alpine r:@/r`, "r:", `alpine repo:@/r`, []string{"r/Dockerfile:1"}},
 		{`defs:serve`, "defs:", `symbol:serve`, []string{"r/serve.go:1"}},
-		{`alpine branch:main`, "branch:", `alpine`, []string{"r/Dockerfile:1"}},
+		{`alpine commit:9f2c`, "commit:", `alpine`, []string{"r/Dockerfile:1"}},
 		{`alpine|again`, "slashes", `/alpine|again/`, []string{"r/Dockerfile:1", "r/b.go:1"}},
 		{`f\(`, "slashes", `/f\(/`, []string{"r/web/a.go:2"}},
 		{`/again/i`, "flags", `/again/`, []string{"r/b.go:1"}},

@@ -17,6 +17,7 @@ var synonyms = map[string]string{
 	"exclude": "-path", "excludefiles": "-path",
 	"r": "repo", "repos": "repo", "repository": "repo", "project": "repo",
 	"owner": "org", "organization": "org", "organisation": "org", "group": "org", "namespace": "org",
+	"b": "branch", "branches": "branch", "revision": "ref", "tag": "ref",
 	"l": "lang", "languages": "lang", "filetype": "lang",
 	"c": "content", "full": "content", "text": "content",
 	"defs": "symbol", "def": "symbol", "definition": "symbol", "symbols": "symbol", "function": "symbol", "func": "symbol",
@@ -25,8 +26,8 @@ var synonyms = map[string]string{
 // unsupported lists other tools' qualifiers that Spur has nothing like, by the reason.
 var unsupported = []struct{ names, reason string }{
 	{
-		"branch b rev revision ref tag commit hist author committer before after since until message",
-		"Spur searches each repository at its latest indexed commit, and no other branch or history.",
+		"commit hist author committer before after since until message",
+		"Spur searches each indexed branch and tag at its latest commit, and no history.",
 	},
 	{"size stars forks pushed created updated topic license visibility public blob context repogroup repohasfile repohascommitafter", "Spur can't filter by that."},
 	{"count timeout patterntype select sort stable", "It sets an option of another tool."},

@@ -52,7 +52,7 @@ func syntaxToken(kind TokenKind, text string) writtenToken {
 }
 
 func (t writtenToken) isFilter() bool {
-	return t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, t.Qualifier)
+	return t.IsRef() || t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, t.Qualifier)
 }
 
 // clause is tokens[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.
@@ -180,7 +180,7 @@ func (d *Draft) Allow(filter string) error {
 
 func sameKind(a, b writtenToken) bool {
 	name := func(t writtenToken) string { return strings.Replace(t.Qualifier, "language", "lang", 1) }
-	return !a.Negated && !b.Negated && name(a) == name(b)
+	return !a.Negated && !b.Negated && (name(a) == name(b) || a.IsRef() && b.IsRef())
 }
 
 // Remove takes out the first of Filters that is written so.

@@ -169,7 +169,7 @@ func opensGroup(s string) bool {
 }
 
 // CutQualifier returns the qualifier that s starts with, if any, and the length of
-// "-name:". A double colon, as in path::Path, is code.
+// "-name:". A double colon, as in path::Path, is code. So is a ref: with no value, which is common in YAML.
 func CutQualifier(s string) (name string, length int) {
 	unsigned := strings.TrimPrefix(s, "-")
 	name, value, found := strings.Cut(unsigned, ":")
@@ -178,6 +178,9 @@ func CutQualifier(s string) (name string, length int) {
 	}
 	switch name {
 	case "content", "symbol", "sym", "path", "repo", "org", "user", "language", "lang", "is", "case":
+		return name, len(s) - len(value)
+	}
+	if isRefQualifier(name) && value != "" && !isSpace(value[0]) && value[0] != ')' {
 		return name, len(s) - len(value)
 	}
 	return "", 0
@@ -309,7 +312,7 @@ func (l *lexer) opensQuotedTerm(i int) bool {
 		return false
 	}
 	before := strings.TrimLeft(l.src[l.pos+space+1:i], "(")
-	_, length := CutQualifier(before)
+	_, length := CutQualifier(before + `"`)
 	if length < len(before) {
 		return false
 	}

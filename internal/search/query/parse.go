@@ -30,7 +30,11 @@ func Parse(src string) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	return &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens}, nil
+	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens}
+	if err := q.checkRefs(); err != nil {
+		return nil, err
+	}
+	return q, nil
 }
 
 func firstInvalid(s string) int {
@@ -54,6 +58,8 @@ type parser struct {
 	depth, nots int
 	// instructions and wideClasses are the totals so far, for MaxProgram and MaxWideClasses.
 	instructions, wideClasses int
+	// refTerms and refWildcards are those for MaxRefTerms and MaxRefWildcards.
+	refTerms, refWildcards int
 }
 
 // readCase runs first, since case: applies to the terms before it too.
@@ -240,6 +246,8 @@ func (p *parser) term(t Token) (Term, error) {
 		return p.patternTerm(Symbol, t)
 	case "path":
 		return p.patternTerm(Path, t)
+	case "ref", "rev", "branch":
+		return p.refTerm(t)
 	default:
 		return p.nameTerm(t)
 	}

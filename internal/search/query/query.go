@@ -38,6 +38,7 @@ const (
 	Repo
 	Org
 	Language
+	Ref // a branch or a tag
 	Vendored
 	Generated
 	Fork
@@ -51,7 +52,8 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
+	"text", "content", "symbol", "path", "repo", "org", "language", "ref",
+	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
 // ClassNames returns the values of is:.
@@ -70,8 +72,10 @@ type Term struct {
 	Kind Kind
 	// Pattern is set for Text, Content, Symbol and Path.
 	Pattern *Pattern
-	// Name is in lower case for Repo and Org, and is Linguist's own name for Language.
+	// Name is in lower case for Repo and Org, and is Linguist's own name for Language. For Ref it is the value as typed.
 	Name string
+	// Refs is set for Ref.
+	Refs *RefSelector
 	// Qualified is set for a Symbol whose literal has several parts.
 	Qualified *QualifiedName
 	// Implied marks a term that wasn't typed, and that changes nothing about what the query matches.
@@ -95,6 +99,8 @@ func (t Term) String() string {
 			return t.Kind.String() + ":" + strconv.Quote(t.Name)
 		}
 		return t.Kind.String() + ":" + t.Name
+	case Ref:
+		return t.Refs.written
 	default:
 		return "is:" + t.Kind.String()
 	}

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// MaxRefWildcards bounds the * and ? in a glob of refs, and in all of a query's together, with their choices written out.
+// Each may take a step for every byte of every name in scope.
+const MaxRefWildcards = 32
+
+const wildcards = "*?"
+
+// RefGlob matches the names of branches and tags, whole and in exact case.
+// A * stands for any text, slashes too, a ? for one character, and {a,b} for either choice. Git allows neither * nor ? in a name.
+type RefGlob struct {
+	// names are the choices that have no wildcard, and patterns are the rest.
+	names    map[string]bool
+	patterns []string
+}
+
+// CompileRefGlob fails only for a glob that is too large.
+func CompileRefGlob(glob string) (*RefGlob, error) {
+	choices, err := writeOutChoices(glob)
+	if err != nil {
+		return nil, err
+	}
+	g := new(RefGlob)
+	for _, choice := range choices {
+		g.addChoice(choice)
+	}
+	if g.Wildcards() > MaxRefWildcards {
+		return nil, fmt.Errorf("the glob has more than %d wildcards", MaxRefWildcards)
+	}
+	return g, nil
+}
+
+// writeOutChoices returns globs with no braces that together match what one does.
+func writeOutChoices(glob string) (choices []string, err error) {
+	for waiting := []string{glob}; len(waiting) > 0; waiting = waiting[1:] {
+		if len(choices)+len(waiting) > maxGlobChoices {
+			return nil, fmt.Errorf("the glob has more than %d choices", maxGlobChoices)
+		}
+		if next := waiting[0]; len(braceSyntax(next)) > 0 {
+			waiting = append(waiting, writeOutFirstChoice(next)...)
+		} else {
+			choices = append(choices, next)
+		}
+	}
+	return choices, nil
+}
+
+// addChoice takes a glob whose braces have been written out.
+func (g *RefGlob) addChoice(choice string) {
+	if strings.ContainsAny(choice, wildcards) {
+		g.patterns = append(g.patterns, choice)
+	} else {
+		g.addName(choice)
+	}
+}
+
+func (g *RefGlob) addName(name string) {
+	if g.names == nil {
+		g.names = map[string]bool{}
+	}
+	g.names[name] = true
+}
+
+// Wildcards counts those of all its choices. Match takes at most so many steps for each byte of a name, and one lookup.
+func (g *RefGlob) Wildcards() (count int) {
+	for _, pattern := range g.patterns {
+		count += strings.Count(pattern, "*") + strings.Count(pattern, "?")
+	}
+	return count
+}
+
+// Match reports whether the glob matches all of a name.
+func (g *RefGlob) Match(name string) bool {
+	return g.names[name] || slices.ContainsFunc(g.patterns, func(pattern string) bool { return matchWildcards(pattern, name) })
+}
+
+// matchWildcards takes each part between two stars at the first place where it fits, which leaves the most for the others.
+func matchWildcards(pattern, name string) bool {
+	part, pattern, hasStar := strings.Cut(pattern, "*")
+	name, fits := cutPart(name, part)
+	for fits && hasStar {
+		part, pattern, hasStar = strings.Cut(pattern, "*")
+		name, fits = cutLaterPart(name, part, !hasStar)
+	}
+	return fits && name == ""
+}
+
+// cutPart returns what follows a part of a pattern, which has no star, if a name begins with it.
+func cutPart(name, part string) (rest string, ok bool) {
+	for {
+		text, after, hasAny := strings.Cut(part, "?")
+		name, ok = strings.CutPrefix(name, text)
+		if !ok || !hasAny {
+			return name, ok
+		}
+		if name == "" {
+			return "", false
+		}
+		name, part = withoutFirstRune(name), after
+	}
+}
+
+// cutLaterPart is cutPart at the first place where the part fits. The last part of a pattern fits only at the end.
+func cutLaterPart(name, part string, isLast bool) (rest string, ok bool) {
+	if isLast && part == "" {
+		return "", true
+	}
+	for {
+		rest, ok = cutPart(name, part)
+		if ok && (!isLast || rest == "") {
+			return rest, true
+		}
+		if name == "" {
+			return "", false
+		}
+		name = withoutFirstRune(name)
+	}
+}
+
+func withoutFirstRune(text string) string {
+	_, size := utf8.DecodeRuneInString(text)
+	return text[size:]
+}
