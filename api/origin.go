@@ -34,6 +34,8 @@ type Notes struct {
 	Held string `json:"held,omitempty"`
 	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
 	Branch string `json:"branch,omitempty"`
+	// Remote is the hash of the remote of a git repository in a folder. It tells a clone from a fork's at the same path.
+	Remote string `json:"remote,omitempty"`
 }
 
 // IsSame reports two origins of one repository, as far as their places and ids tell.

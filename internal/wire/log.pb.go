@@ -1955,6 +1955,7 @@ type Origin struct {
 	ClosedEpoch    int64                  `protobuf:"varint,8,opt,name=closed_epoch,json=closedEpoch,proto3" json:"closed_epoch,omitempty"`
 	Held           string                 `protobuf:"bytes,9,opt,name=held,proto3" json:"held,omitempty"`
 	Branch         string                 `protobuf:"bytes,10,opt,name=branch,proto3" json:"branch,omitempty"`
+	Remote         string                 `protobuf:"bytes,11,opt,name=remote,proto3" json:"remote,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2055,6 +2056,13 @@ func (x *Origin) GetHeld() string {
 func (x *Origin) GetBranch() string {
 	if x != nil {
 		return x.Branch
+	}
+	return ""
+}
+
+func (x *Origin) GetRemote() string {
+	if x != nil {
+		return x.Remote
 	}
 	return ""
 }
@@ -6329,7 +6337,7 @@ const file_log_proto_rawDesc = "" +
 	"\t_new_nameB\t\n" +
 	"\a_sourceB\n" +
 	"\n" +
-	"\b_web_url\"\xa7\x02\n" +
+	"\b_web_url\"\xbf\x02\n" +
 	"\x06Origin\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12!\n" +
 	"\fhost_created\x18\x02 \x01(\x03R\vhostCreated\x12\x12\n" +
@@ -6341,7 +6349,8 @@ const file_log_proto_rawDesc = "" +
 	"\fclosed_epoch\x18\b \x01(\x03R\vclosedEpoch\x12\x12\n" +
 	"\x04held\x18\t \x01(\tR\x04held\x12\x16\n" +
 	"\x06branch\x18\n" +
-	" \x01(\tR\x06branch\")\n" +
+	" \x01(\tR\x06branch\x12\x16\n" +
+	"\x06remote\x18\v \x01(\tR\x06remote\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +

@@ -22,8 +22,8 @@ import (
 	"github.com/spur-search/spur/test/tier"
 )
 
-// TestNoReaderGainsFromAGuess plays seeded histories of clones, moves, `git init`, ignore files and grants. After a push
-// without --repo, a reader sees a change only in a repository whose last commit shares history with the pushed one.
+// TestNoReaderGainsFromAGuess plays seeded histories of clones, forks, moves, `git init`, ignore files and grants. After a push
+// without --repo, a reader sees a change only in a repository whose last commit shares history with the pushed one, and is of the same fork.
 func TestNoReaderGainsFromAGuess(t *testing.T) {
 	t.Parallel()
 	seeds := 3
@@ -36,12 +36,13 @@ func TestNoReaderGainsFromAGuess(t *testing.T) {
 			h := newFolderHistory(t, uint64(seed))
 			steps := []func(pushtest.Dir){
 				h.write, h.write, h.commit, h.commit, h.commit, h.commit, h.initGit, h.loseGit, h.clone, h.checkOutAnother, h.move, h.toggleRule,
+				h.fork, h.fork,
 				h.grant, h.grant, h.revoke, h.pushNamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed,
 			}
 			for range 250 {
 				steps[h.random.IntN(len(steps))](h.anyFolder())
 			}
-			t.Logf("%d pushes were refused as guesses, and %d changes were proved", h.refusals, h.proofs)
+			t.Logf("%d pushes were refused as guesses, %d changes were proved, and %d forks were made", h.refusals, h.proofs, len(h.forks))
 			require.NotZero(t, h.refusals, "the history must test the rule")
 		})
 	}
@@ -57,6 +58,8 @@ type folderHistory struct {
 	refusals, proofs int
 	// lastCommits has each repository's last commit that had files.
 	lastCommits map[string]string
+	// forks has the first commit of its own that each fork made.
+	forks []string
 }
 
 var folders = []string{"me/top", "me/top/a", "me/top/a/x", "me/top/b", "me/top/.hidden/y", "me/site"}
@@ -134,6 +137,32 @@ func (h *folderHistory) checkOutAnother(dir pushtest.Dir) {
 	other := pushtest.Init(h.t, h.t.TempDir())
 	other.Commit(h.newFile())
 	dir.CheckOut(other)
+	h.pushUnnamed(dir)
+}
+
+// fork pushes a fork of a clone from that clone's path. It is cloned in its place, or fetched into it.
+func (h *folderHistory) fork(dir pushtest.Dir) {
+	repo, isRepo := git.Find(dir.Path)
+	if !isRepo || repo.IsShallow(h.t.Context()) {
+		return
+	}
+	h.note("fork", dir)
+	fork := pushtest.Folder(h.t, h.t.TempDir(), nil)
+	fork.Git("clone", dir.Path, ".")
+	if h.random.IntN(3) == 0 {
+		first := fork.Commit(h.newFile())
+		h.forks = append(h.forks, first)
+		remote := fmt.Sprint("fork", len(h.forks))
+		dir.Git("remote", "add", remote, fork.Path)
+		dir.Git("fetch", remote, "HEAD:refs/remotes/"+remote+"/main")
+		dir.Git("checkout", "--force", "--detach", first)
+		h.pushUnnamed(dir)
+		return
+	}
+	require.NoError(h.t, os.RemoveAll(dir.Path))
+	fork.Git("clone", fork.Path, dir.Path)
+	h.pushUnnamed(dir) // It has nothing of its own yet.
+	h.forks = append(h.forks, dir.Commit(h.newFile()))
 	h.pushUnnamed(dir)
 }
 
@@ -245,12 +274,18 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	}
 }
 
-// hasCloneWith reports whether one of the folders is a git repository in which the commits have an ancestor in common.
+// hasCloneWith reports whether one of the folders is a git repository in which the commits have an ancestor in common,
+// and the pushed one adds no fork's commit.
 func (h *folderHistory) hasCloneWith(old, pushed string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool {
 		repo, isRepo := git.Find(h.root.Join(folder))
 		_, err := repo.Run(h.t.Context(), "merge-base", old, pushed)
-		return isRepo && err == nil
+		if !isRepo || err != nil {
+			return false
+		}
+		added, err := repo.Run(h.t.Context(), "rev-list", old+".."+pushed)
+		require.NoError(h.t, err)
+		return !slices.ContainsFunc(h.forks, func(first string) bool { return strings.Contains(added, first) })
 	})
 }
 

@@ -130,15 +130,11 @@ func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
 		return ""
 	}
 	// Unlike the file, `git reflog` doesn't say which commit an entry replaced.
-	path, err := r.Run(ctx, "rev-parse", "--git-path", "logs/HEAD")
+	reflog, err := r.readFile(ctx, "logs/HEAD")
 	if err != nil {
 		return ""
 	}
-	reflog, err := os.ReadFile(path)
-	if err != nil {
-		return ""
-	}
-	for _, entry := range slices.Backward(strings.Split(string(reflog), "\n")) {
+	for _, entry := range slices.Backward(strings.Split(reflog, "\n")) {
 		header, action, _ := strings.Cut(entry, "\t")
 		before, after, _ := strings.Cut(header, " ")
 		if strings.HasPrefix(after, root) && strings.HasPrefix(action, "commit (amend):") {
@@ -146,6 +142,16 @@ func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
 		}
 	}
 	return root
+}
+
+// readFile returns one of git's own files.
+func (r Repo) readFile(ctx context.Context, name string) (string, error) {
+	path, err := r.Run(ctx, "rev-parse", "--git-path", name)
+	if err != nil {
+		return "", err
+	}
+	content, err := os.ReadFile(path)
+	return string(content), err
 }
 
 // IsShallow reports a repository that lacks the start of its history.

@@ -33,9 +33,11 @@ func TestACommitInASharedCacheProvesNothing(t *testing.T) {
 	other.Commit(files{"secret": "1"})
 	for name, open := range audiences {
 		s, repo := pushed(t)
-		open(s)
 		cache := filepath.Join(t.TempDir(), "cache.git")
 		other.Git("clone", "--bare", repo.Path, cache)
+		repo.Git("remote", "add", "origin", cache)
+		push(t, s, "o/r", repo.Path)
+		open(s)
 		cloneInItsPlace := func(from string) {
 			require.NoError(t, os.RemoveAll(repo.Path))
 			other.Git("clone", "--reference", cache, "file://"+from, repo.Path)

@@ -9,7 +9,7 @@
 //
 // The server keeps each repository's Origin. A source changes neither the files
 // nor the settings of another's repository, unless the user named that. And a
-// push that only guesses at its repository never reaches readers: see isGuess.
+// push that only guesses at its repository never reaches readers: see whyGuess.
 //
 // Memory is one file's content, and some 100 bytes for each distinct blob. A
 // plain folder's list of files is held too, and so are the paths that have attributes.
@@ -221,8 +221,10 @@ type pusher struct {
 	before *api.Repo
 	// branchNote is what the attempt is to leave in the source as Notes.Branch. If it is "", that stays.
 	branchNote string
-	// guess is what isGuess says of the attempt.
-	guess bool
+	// remoteNote is what it is to leave as Notes.Remote.
+	remoteNote string
+	// doubt is what whyGuess says of the attempt.
+	doubt string
 	// settings are those that the attempt creates the repository with, or nil.
 	settings *api.FirstSettings
 	// uploadAll is set once the server has refused a blob that it said it had.
@@ -236,7 +238,7 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 		return api.Origin{}
 	}
 	after := p.source.originAfter(repo, pushing)
-	after.Branch = cmp.Or(p.branchNote, after.Branch)
+	after.Branch, after.Remote = cmp.Or(p.branchNote, after.Branch), p.remoteNote
 	return after
 }
 
@@ -329,11 +331,15 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 			p.unproved = !may
 		}
 	}
-	p.guess = p.isGuess(ctx, repo, commit)
+	p.remoteNote, err = p.remoteNoteAfter(ctx, repo, commit)
+	if err != nil {
+		return Result{}, err
+	}
+	p.doubt = p.whyGuess(ctx, repo, commit)
 	switch {
 	case commit == "" && IsBlank(repo):
 		return p.leave(ctx, repo)
-	case p.guess && IsShared(repo):
+	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
@@ -356,9 +362,13 @@ func CommitOf(repo *api.Repo) string {
 }
 
 // create makes the repository. A push alone makes a private one.
-func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
+func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error) {
+	p.remoteNote, err = p.source.remoteNote(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	origin := p.source.Origin
-	origin.Branch = p.branchNote
+	origin.Branch, origin.Remote = p.branchNote, p.remoteNote
 	repo := &api.Repo{Source: origin.Place, Origin: origin}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()
@@ -373,7 +383,7 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 		p.settings = &api.FirstSettings{Public: true}
 		defer func() { p.settings = nil }()
 	}
-	p.guess = p.isGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
+	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 }
 
@@ -426,7 +436,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 	return api.PushHeader{
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
-		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.guess, Settings: p.settings,
+		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
 }
 

@@ -38,7 +38,7 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
-	require.Equal(t, api.Origin{Place: gitpush.LocalPlace(path), Notes: api.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch}}, result.Origin)
+	require.Equal(t, api.Origin{Place: gitpush.LocalPlace(path), Notes: api.Notes{Held: result.Origin.Held, Branch: result.Origin.Branch, Remote: result.Origin.Remote}}, result.Origin)
 	result.Origin = api.Origin{}
 	return result
 }

@@ -12,38 +12,38 @@ import (
 // IsShared reports a repository that others than the admin can read, as far as the caller's token is shown.
 func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(repo.Readers) > 0) }
 
-// isGuess reports whether only its path suggests that a commit belongs in repo.
+// whyGuess says why only its path suggests that a commit belongs in repo. It returns "" if the push is sure of that.
 //
 // A path says little: CI reuses its folders, clones are moved, and a folder may have lost its .git or its .gitignore.
 // No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if the user
-// has named that, or if its commit shares history with the one that it replaces. A plain folder that has changed never does.
+// has named that, or if its commit shares history with the one that it replaces and is no fork's. A plain folder that has changed is never sure.
 //
 // A guess may replace what only the admin can read, so that a private folder or a rewritten clone needs no flag.
 // The push says that it is one, and the catalog refuses it if the repository is public or has readers as it lands.
 // That covers a grant during the upload, and readers that this token isn't shown. A proof can't go stale either,
 // since the push lands only on the commit that it was proved against.
-func (p *pusher) isGuess(ctx context.Context, repo *api.Repo, commit string) bool {
-	switch {
-	case p.source.TakeOver, p.source.isHooks, p.options.Vouches != nil && p.options.Vouches(commit):
-		return false
-	case commit == repo.AcknowledgedCommit:
-		return false
-	case isUnused(repo):
-		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
-		return !p.options.publishes() && !p.options.CreatePublic
-	}
+func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) string {
 	clone, isGit := p.source.tree.(gitTree)
-	return !isGit || !clone.repo.Continues(ctx, commit, LastCommit(repo))
+	switch {
+	case p.source.TakeOver, p.source.isHooks, commit == repo.AcknowledgedCommit:
+		return ""
+	case p.options.Vouches != nil && p.options.Vouches(commit):
+		return ""
+	case isUnused(repo) && (p.options.publishes() || p.options.CreatePublic):
+		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
+		return ""
+	case !isGit:
+		return "is a plain folder, which has no history to prove that it is the same"
+	case !clone.repo.Continues(ctx, commit, LastCommit(repo)):
+		return "has a HEAD that shares no history with its indexed commit"
+	}
+	return p.source.WhyFork(ctx, repo, commit)
 }
 
 // errGuess is the refusal of a guess, in the words of the command line.
 func (p *pusher) errGuess() error {
-	reason := "has a HEAD that shares no history with its indexed commit"
-	if !p.source.IsGit() {
-		reason = "is a plain folder, which has no history to prove that it is the same"
-	}
 	return api.Errorf(api.CodeHasReaders, fmt.Sprintf("If its readers should see what is there now, push that path with --repo %s.", p.source.Name),
-		"%s keeps its files, since others can read it, and %s %s", p.source.Name, p.source.Path, reason)
+		"%s keeps its files, since others can read it, and %s %s", p.source.Name, p.source.Path, p.doubt)
 }
 
 // checkKind refuses a plain folder in place of a git repository. That is one that has lost its .git,

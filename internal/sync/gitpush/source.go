@@ -58,7 +58,7 @@ func Open(path string) (*Source, error) {
 }
 
 // HoldsAt is the HoldsPushed of the repository or folder at path. A plain folder has no history, so any passes for any other,
-// and a clone needs only the commit of a repository that has no readers. That finds it a name, and proves nothing: see isGuess.
+// and a clone needs only the commit of a repository that has no readers. That finds it a name, and proves nothing: see whyGuess.
 func HoldsAt(path string) HoldsPushed {
 	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
 		repo, isGit := git.Find(path)

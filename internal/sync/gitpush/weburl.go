@@ -157,6 +157,12 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 	if links == had {
 		return nil
 	}
+	if IsShared(p.before) {
+		// A fork at the indexed commit has succeeded with nothing to push. Readers mustn't be sent to it.
+		if note, err := p.source.remoteNote(ctx); err != nil || note != p.remoteNote {
+			return err
+		}
+	}
 	err := p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{WebURL: &links})
 	if api.HasCode(err, api.CodeForbidden) {
 		return nil // The token can only push, so links are left to the admin.

@@ -75,6 +75,22 @@ func TestAFolderThatChecksOutAnotherProjectGetsNoReaders(t *testing.T) {
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }
 
+func TestAForkInAFoldersPlaceGetsNoReaders(t *testing.T) {
+	w, fork := newWorld(t), pushtest.Folder(t, t.TempDir(), nil)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{w.host.Path}
+	w.pass()
+	w.spur.Share("o/r")
+	fork.Git("clone", repo.Path, ".")
+	require.NoError(t, os.RemoveAll(repo.Path))
+	fork.Git("clone", fork.Path, repo.Path)
+	w.pass()
+	repo.Commit(files{"a": "secret"})
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+	require.Contains(t, w.log(), "may be a fork")
+}
+
 func TestOnlyWhatPublicWouldPublishReplacesAPublicFolder(t *testing.T) {
 	w := newWorld(t)
 	open, closed := w.repo("o/open", files{"a": "1"}), w.repo("o/closed", files{"a": "secret"})

@@ -362,7 +362,11 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait,
 		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
 		Vouches: func(commit string) bool {
-			return s.target.path == "" || (gitpush.IsShared(s.repo) && commit == s.fetched.head)
+			if s.target.path == "" {
+				return true
+			}
+			isProved := gitpush.IsShared(s.repo) && commit == s.fetched.head
+			return isProved && (s.proofs[proof{claim: isUnseen}] || local.WhyFork(ctx, s.repo, commit) == "")
 		},
 	})
 }

@@ -21,7 +21,7 @@ func OriginOf(s sourced) api.Origin {
 	}
 	return api.Origin{
 		Place: s.GetSource(), HostID: o.HostId, Created: o.HostCreated, Sync: o.Sync, Runner: o.Runner, Former: o.Former,
-		Notes: api.Notes{Closed: o.RemoteClosedMs, Private: o.HostClosedMs, Epoch: o.ClosedEpoch, Held: o.Held, Branch: o.Branch},
+		Notes: api.Notes{Closed: o.RemoteClosedMs, Private: o.HostClosedMs, Epoch: o.ClosedEpoch, Held: o.Held, Branch: o.Branch, Remote: o.Remote},
 	}
 }
 
@@ -29,7 +29,7 @@ func OriginOf(s sourced) api.Origin {
 func EncodeOrigin(o api.Origin) *wire.Origin {
 	return &wire.Origin{
 		HostId: o.HostID, HostCreated: o.Created, Sync: o.Sync, Runner: o.Runner, Former: o.Former,
-		RemoteClosedMs: o.Closed, HostClosedMs: o.Private, ClosedEpoch: o.Epoch, Held: o.Held, Branch: o.Branch,
+		RemoteClosedMs: o.Closed, HostClosedMs: o.Private, ClosedEpoch: o.Epoch, Held: o.Held, Branch: o.Branch, Remote: o.Remote,
 	}
 }
 

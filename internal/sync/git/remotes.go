@@ -1,0 +1,68 @@
+package git
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strconv"
+	"strings"
+)
+
+// Remotes returns the URL from which each remote is fetched, by the remote's name. A URL may hold a password.
+func (r Repo) Remotes(ctx context.Context) (map[string]string, error) {
+	listing, err := r.Run(ctx, "remote", "--verbose")
+	urls := map[string]string{}
+	for line := range strings.Lines(listing) {
+		name, rest, _ := strings.Cut(line, "\t")
+		if url, _, isFetch := strings.Cut(rest, " (fetch)"); isFetch {
+			urls[name] = url
+		}
+	}
+	return urls, err
+}
+
+// LastFetched returns the commits that the last `git fetch` brought, by the URL that they came from.
+func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
+	listing, err := r.readFile(ctx, "FETCH_HEAD")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	commits := map[string][]string{}
+	for line := range strings.Lines(listing) {
+		// A line is an id, a mark, and "branch 'main' of URL" or the URL alone.
+		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", 3)
+		if len(fields) < 3 || !IsID(fields[0]) {
+			continue
+		}
+		url := fields[2]
+		if _, after, hasRef := strings.Cut(url, "' of "); hasRef {
+			url = after
+		}
+		commits[url] = append(commits[url], fields[0])
+	}
+	return commits, err
+}
+
+// Tips stands for the history of some commits, and of all the branches that have been fetched from some remotes.
+type Tips struct {
+	Commits, Remotes []string
+}
+
+// CountBeyond counts the commits in head's history that aren't in that of the tips. It passes over a tip that is gone.
+func (r Repo) CountBeyond(ctx context.Context, head string, tips Tips) (int, error) {
+	args := []string{"rev-list", "--count", head, "--ignore-missing", "--stdin", "--not"}
+	for _, remote := range tips.Remotes {
+		args = append(args, "--remotes="+remote)
+	}
+	var excluded strings.Builder
+	for _, commit := range tips.Commits {
+		excluded.WriteString("^" + commit + "\n")
+	}
+	cmd := r.Command(ctx, append(args, "--")...)
+	cmd.Stdin = strings.NewReader(excluded.String())
+	count, err := cmd.text()
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(count)
+}
