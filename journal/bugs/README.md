@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [A slow etcd got up to 24 copies of every read](a-slow-etcd-got-copies-of-every-read.md)
+- [The room for files confirmed a guess](the-room-for-files-confirmed-a-guess.md)
 - [A fork at the same path reached the readers](a-fork-at-the-same-path-reached-readers.md)
 - [The limit on files judged a push by the wrong shards](limit-on-files-read-the-wrong-shards.md)
 - [A push of an ended pass could still name readers](push-outside-its-pass.md)

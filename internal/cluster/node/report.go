@@ -83,7 +83,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unrestorable = append(report.Unrestorable, h.number)
 			}
 		}
-		report.TableRoom = n.tableRoom(time.Now())
+		report.TableRoom = n.tableRoom()
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

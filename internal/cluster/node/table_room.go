@@ -1,8 +1,7 @@
 package node
 
 import (
-	"hash/maphash"
-	"time"
+	"math/rand/v2"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,17 +16,26 @@ var (
 	})
 )
 
-// Content that a shard has already takes less room. So by pushing up to an exact limit, someone could learn whether a
-// guess at a private file is stored. The limit is therefore lowered by a secret amount, of up to one part in blurShare, anew every blurFor.
 const (
+	// blurShare keeps the room that blurring wastes to 2% of the limit.
 	blurShare = 50
-	blurFor   = time.Minute
+	// The blur is the sum of blurDraws even draws, so it is hardly ever near its least. With one, the largest of many reports would be exact.
+	blurDraws = 4
 )
 
-var blurSeed = maphash.MakeSeed()
+// blurredRoom returns the room that is left under a limit, less a secret amount.
+//
+// Content that a shard has already takes less room, and a pusher can measure the reported room by which pushes are refused. Two measurements
+// around a push would tell whether a guess at a private file is stored. So no two reports share a blur, which would cancel in their difference.
+func blurredRoom(limit, used uint64) uint64 {
+	for range blurDraws {
+		used += rand.N(limit/blurShare/blurDraws + 1)
+	}
+	return limit - min(limit, used)
+}
 
 // tableRoom returns NodeReport.table_room.
-func (n *Node) tableRoom(now time.Time) *uint64 {
+func (n *Node) tableRoom() *uint64 {
 	var used uint64
 	for _, h := range *n.hosted.Load() {
 		if r := h.open.Load(); r != nil {
@@ -39,6 +47,5 @@ func (n *Node) tableRoom(now time.Time) *uint64 {
 	if n.TableLimit == 0 {
 		return nil
 	}
-	limit := n.TableLimit - maphash.Comparable(blurSeed, now.Truncate(blurFor).Unix())%(n.TableLimit/blurShare+1)
-	return new(limit - min(limit, used))
+	return new(blurredRoom(n.TableLimit, used))
 }
