@@ -72,8 +72,13 @@ func Open(kind Kind, address string, account *Account) (*Org, error) {
 		return nil, err
 	}
 	o := &Org{Kind: kind, root: root, name: name, account: account}
-	if account != nil && account.app != nil && kind != GitHub {
+	isApp := account != nil && account.app != nil
+	if isApp && kind != GitHub {
 		return nil, errors.New("a GitHub App is only for --github")
+	}
+	// A stranger's code would be mirrored, and their members would join the roster.
+	if isApp && o.isWholeHost() && root.Host == "github.com" {
+		return nil, errors.New("on github.com, strangers can install a public App too; give each organisation's URL")
 	}
 	switch kind {
 	case GitHub:

@@ -102,7 +102,8 @@ type paging[Edge any] struct {
 // take adds a page, or the error in its place, and reports whether another follows.
 func (p *paging[Edge]) take(text json.RawMessage, failure error) (more bool) {
 	var page graphPage[Edge]
-	if p.err = failure; p.err == nil {
+	p.err = failure
+	if failure == nil {
 		p.err = decodeWhole(text, &page)
 	}
 	if p.pages == 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,10 @@ var (
 	// serverUsers is only on Enterprise Server.
 	serverUsers = connection{field: "users", edge: "node { databaseId suspendedAt }"}
 )
+
+// advisoryFork matches the name of the temporary fork in which a vulnerability is fixed. The API lists it as the organisation's, with no
+// other mark. But only its advisory's people can read it, whatever the base permission says.
+var advisoryFork = regexp.MustCompile(`(?i)-ghsa(-[0-9a-z]{4}){3}(-\d+)?$`)
 
 type gitHubSurveyor struct{ *Host }
 
@@ -155,7 +160,7 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 	members, owners, roleHolders := partName("org", org.ID), partName("owners", org.ID), partName("roles", org.ID)
 	found.Groups[members] = idsAt(edges)
 	found.Groups[owners] = idsAt(slices.DeleteFunc(edges, func(member gitHubEdge) bool { return member.Role != "ADMIN" }))
-	readAll := []string{owners}
+	var readAll []string
 	if slices.Contains([]string{"read", "write", "admin"}, org.BasePermission) {
 		readAll = append(readAll, members)
 	}
@@ -166,7 +171,7 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 	if len(found.Groups[roleHolders]) > 0 {
 		readAll = append(readAll, roleHolders)
 	}
-	if err := g.readRepos(ctx, owner, org.NodeID, readAll, members, found); err != nil {
+	if err := g.readRepos(ctx, owner, org.NodeID, orgGroups{owners, members, readAll}, found); err != nil {
 		return err
 	}
 	if err := g.readTeams(ctx, owner, org.NodeID, found); err != nil {
@@ -200,8 +205,14 @@ func (g gitHubSurveyor) listRoleHolders(ctx context.Context, owner string) (ids 
 	return ids, nil
 }
 
+// orgGroups names an organisation's groups. readAll has those that read its ordinary repositories, besides the owners.
+type orgGroups struct {
+	owners, members string
+	readAll         []string
+}
+
 // readRepos gives each repository the groups that read all, those that its visibility admits, and its collaborators.
-func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, readAll []string, members string, found *findings) error {
+func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, groups orgGroups, found *findings) error {
 	repos, err := readOne[gitHubEdge](ctx, g.graph(owner), orgRepos, orgNode)
 	if err != nil {
 		return err
@@ -212,13 +223,16 @@ func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, re
 	}
 	for _, edge := range repos {
 		repo := edge.Node
-		grant := &Grant{Created: unixTime(repo.Created), Path: repo.Path, Groups: slices.Clone(readAll), Users: idsAt(direct[repo.NodeID].edges)}
+		grant := &Grant{Created: unixTime(repo.Created), Path: repo.Path, Groups: []string{groups.owners}, Users: idsAt(direct[repo.NodeID].edges)}
+		if !advisoryFork.MatchString(repo.Path) {
+			grant.Groups = append(grant.Groups, groups.readAll...)
+		}
 		switch repo.Visibility {
 		case "PUBLIC":
 			grant.Groups = append(grant.Groups, Everyone)
 		case "INTERNAL":
 			// Most members of the enterprise's other organisations can read it too. But its guests can't, and look the same.
-			grant.Groups = append(grant.Groups, members)
+			grant.Groups = append(grant.Groups, groups.members)
 		}
 		found.Repos[repo.ID] = grant
 		if err := found.notePart(RepoPart(repo.ID), atPath(repo.Path, direct[repo.NodeID].err)); err != nil {

@@ -247,7 +247,8 @@ func TestGraphQLsRateLimitIsObeyedThoughItsStatusIs200(t *testing.T) {
 			if r.Method != http.MethodPost {
 				return false
 			}
-			if queries++; queries > 1 {
+			queries++
+			if queries > 1 {
 				return false
 			}
 			w.Header().Set("Retry-After", pause)
@@ -298,8 +299,24 @@ func TestAnAppReadsEachOrganisationThatHasInstalledIt(t *testing.T) {
 		_, err = surveyOf(t, host)
 		require.ErrorContains(t, err, "can't read members")
 	})
+	_, err = Open(GitHub, "https://github.com", account)
+	require.ErrorContains(t, err, "give each organisation's URL", "a stranger's organisation may have installed it")
+	_, err = Open(GitHub, "https://github.com/acme", account)
+	require.NoError(t, err)
 	_, err = NewAppAccount(forgetest.AppID, tokenFile(t, "s3cret"))
 	require.NotContains(t, err.Error(), "s3cret")
+}
+
+func TestAnAdvisorysForkIsClosedToOtherMembers(t *testing.T) {
+	m := forgetest.RandomGitHub(seeded(1), small)
+	m.BasePermission, m.Teams = "read", nil
+	m.Users = []forgetest.GitHubUser{{Role: "ADMIN"}, {Role: "MEMBER"}, {Role: "MEMBER"}}
+	m.Repos = []forgetest.GitHubRepo{{Visibility: "PRIVATE"}, {Visibility: "PRIVATE", Collaborators: []int64{2}, IsAdvisoryFork: true}}
+	survey := mustSurvey(t, hostOf(t, m, nil, ""))
+	require.True(t, survey.admits(1, 2), "an owner")
+	require.True(t, survey.admits(2, 2), "a collaborator")
+	require.False(t, survey.admits(3, 2), "another member")
+	require.True(t, survey.admits(3, 1), "who reads the others")
 }
 
 func TestLinkedAccountsHaveTheirProvidersSubjects(t *testing.T) {

@@ -51,6 +51,8 @@ type GitHubTeam struct {
 type GitHubRepo struct {
 	Visibility    string
 	Collaborators []int64
+	// IsAdvisoryFork says that it holds the fix for a security advisory.
+	IsAdvisoryFork bool
 }
 
 // RandomGitHub has every kind of account, team and repository. Each user is in about five teams, and each team has a fiftieth of the repositories.
@@ -69,18 +71,21 @@ func RandomGitHub(rng *rand.Rand, size Size) *GitHub {
 		g.Teams = append(g.Teams, team)
 	}
 	for range size.Repos {
-		g.Repos = append(g.Repos, GitHubRepo{oneOf(rng, "PRIVATE", "PRIVATE", "PRIVATE", "INTERNAL", "PUBLIC"), some(rng, 2, size.Users)})
+		g.Repos = append(g.Repos, GitHubRepo{Visibility: oneOf(rng, "PRIVATE", "PRIVATE", "PRIVATE", "INTERNAL", "PUBLIC"), Collaborators: some(rng, 2, size.Users)})
 	}
 	return g
 }
 
-// CanRead leaves out what Spur withholds: on the cloud, a public repository from those who have nothing to do with acme.
+// CanRead leaves out what Spur withholds: on the cloud, a public repository from those who have nothing to do with acme,
+// and an advisory's fork from security managers.
 func (g *GitHub) CanRead(user, repo int64) bool {
 	u, r := g.Users[user-1], g.Repos[repo-1]
 	isCollaborator := func(r GitHubRepo) bool { return slices.Contains(r.Collaborators, user) }
 	switch {
 	case u.IsSuspended && !g.IsCloud:
 		return false
+	case r.IsAdvisoryFork:
+		return u.Role == "ADMIN" || isCollaborator(r)
 	case r.Visibility == "PUBLIC":
 		return !g.IsCloud || u.Role != "" || slices.ContainsFunc(g.Repos, isCollaborator)
 	case u.Role == "ADMIN", u.ManagesSecurity, isCollaborator(r), u.Role != "" && (g.BasePermission != "none" || r.Visibility == "INTERNAL"):
@@ -98,7 +103,12 @@ func (g *GitHub) CanRead(user, repo int64) bool {
 }
 
 // Path is a repository's.
-func (g *GitHub) Path(repo int64) string { return fmt.Sprint("acme/r", repo) }
+func (g *GitHub) Path(repo int64) string {
+	if g.Repos[repo-1].IsAdvisoryFork {
+		return fmt.Sprint("acme/r", repo, "-ghsa-2c3f-4g5h-6j7m")
+	}
+	return fmt.Sprint("acme/r", repo)
+}
 
 func (g *GitHub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.Lock()
