@@ -163,16 +163,11 @@ func followPage(t testing.TB) (_ *gitea, _ *server, sync *harness.Spawned) {
 		"-addext", "subjectAltName=IP:"+host, "-keyout", "key.pem", "-out", "cert.pem")
 	openssl.Dir = m.Dir
 	require.NoError(t, openssl.Run())
-	var app struct {
-		ID     string `json:"client_id"`
-		Secret string `json:"client_secret"`
-	}
-	registration := object{"name": "Spur", "confidential_client": true, "redirect_uris": []string{m.url + "/signin/callback"}}
-	require.True(t, g.send("POST /user/applications/oauth2", registration, "token "+g.Token, &app))
-	m.write("client-secret", app.Secret)
+	app := g.registerApp(m.url)
+	m.write("client-secret", app.ClientSecret)
 	m.write("host-token", g.adminToken(syncScopes))
 	m.names = strings.NewReplacer("/etc/spur/", m.Dir+"/", "/var/lib/", m.Dir+"/", "https://spur.example.com", m.url, "https://git.example.com", g.URL,
-		"127.0.0.1", host, "=:443", "="+address, "SPUR_CLIENT_ID=", "SPUR_CLIENT_ID="+app.ID)
+		"127.0.0.1", host, "=:443", "="+address, "SPUR_CLIENT_ID=", "SPUR_CLIENT_ID="+app.ClientID)
 
 	m.startUnit("spur.service", "company.env")
 	// A sync that found no server would try again in a minute.

@@ -290,11 +290,7 @@ func TestTheLeaseEndsAccessAcrossAFailoverAndARecovery(t *testing.T) {
 	require.NoError(t, err)
 	s.once("--permissions-ttl=30s")
 	ends := s.lease().CopiedAt.Add(api.MinPermissionsTTL)
-	for _, catalog := range s.Processes("catalog") {
-		catalog.Kill(t)
-		s.AwaitRestart(catalog)
-	}
-	harness.AwaitSettled(t, s.Admin)
+	s.killEachCatalog()
 	require.Equal(t, ends, s.lease().CopiedAt.Add(api.MinPermissionsTTL))
 
 	time.Sleep(time.Until(ends))

@@ -22,6 +22,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/oauth2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/test/harness"
@@ -75,6 +76,18 @@ func (g *gitea) mirror(upFlags ...string) *spur {
 
 func (g *gitea) adminToken(scopes string) string {
 	return g.Run("admin", "user", "generate-access-token", "--username=boss", "--token-name="+rand.Text(), "--scopes="+scopes, "--raw")
+}
+
+// registerApp makes the OAuth application of the Spur at a URL.
+func (g *gitea) registerApp(spurURL string) oauth2.Config {
+	var app struct {
+		ID     string `json:"client_id"`
+		Secret string `json:"client_secret"`
+	}
+	registration := object{"name": "Spur", "confidential_client": true, "redirect_uris": []string{spurURL + "/signin/callback"}}
+	require.True(g.t, g.send("POST /user/applications/oauth2", registration, "token "+g.Token, &app))
+	endpoint := oauth2.Endpoint{AuthURL: g.URL + "/login/oauth/authorize", TokenURL: g.URL + "/login/oauth/access_token"}
+	return oauth2.Config{ClientID: app.ID, ClientSecret: app.Secret, RedirectURL: spurURL + "/signin/callback", Endpoint: endpoint, Scopes: []string{"openid", "read:user"}}
 }
 
 // intercept has answer take the requests whose path ends so, until the returned function is called.

@@ -40,11 +40,23 @@ type spur struct {
 var smallCluster = []string{"--shards=2", "--nodes=1", "--replicas=1"}
 
 func startSpur(t testing.TB, kind, url, hostToken string, upFlags ...string) *spur {
-	s := &spur{Cluster: harness.Up(t, append(upFlags, smallCluster...)...), t: t, shop: harness.NewWorkshop(t)}
+	return mirrorInto(t, harness.Up(t, append(upFlags, smallCluster...)...), kind, url, hostToken)
+}
+
+func mirrorInto(t testing.TB, cluster *harness.Cluster, kind, url, hostToken string) *spur {
+	s := &spur{Cluster: cluster, t: t, shop: harness.NewWorkshop(t)}
 	s.admin, s.shop.Env = s.as(s.AdminToken), []string{"SPUR_TOKEN=" + s.AdminToken}
 	s.source = []string{"--" + kind, url, "--host-token-file", filepath.Join(s.shop.Dir, "host-token")}
 	s.useHostToken(hostToken)
 	return s
+}
+
+func (s *spur) killEachCatalog() {
+	for _, catalog := range s.Processes("catalog") {
+		catalog.Kill(s.t)
+		s.AwaitRestart(catalog)
+	}
+	harness.AwaitSettled(s.t, s.Admin)
 }
 
 func (s *spur) useHostToken(token string) {
