@@ -1652,7 +1652,11 @@ func (x *Result) GetToRehearse() *AccessChange {
 type Rehearsal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Result.to_rehearse of the last attempt, if there was one.
-	Done          *AccessChange `protobuf:"bytes,1,opt,name=done,proto3" json:"done,omitempty"`
+	Done *AccessChange `protobuf:"bytes,1,opt,name=done,proto3" json:"done,omitempty"`
+	// Random, and the same in all attempts of one request.
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The gateway waits no longer.
+	IsOver        bool `protobuf:"varint,3,opt,name=is_over,json=isOver,proto3" json:"is_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1698,73 @@ func (x *Rehearsal) GetDone() *AccessChange {
 	return nil
 }
 
+func (x *Rehearsal) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Rehearsal) GetIsOver() bool {
+	if x != nil {
+		return x.IsOver
+	}
+	return false
+}
+
+// PutOff names a command that lands by itself once Meta.age_us is due_us, unless its request has been answered by then.
+type PutOff struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	DueUs         uint64                 `protobuf:"varint,2,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutOff) Reset() {
+	*x = PutOff{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutOff) ProtoMessage() {}
+
+func (x *PutOff) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutOff.ProtoReflect.Descriptor instead.
+func (*PutOff) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PutOff) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *PutOff) GetDueUs() uint64 {
+	if x != nil {
+		return x.DueUs
+	}
+	return 0
+}
+
 type AwaitedPush struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -1704,7 +1775,7 @@ type AwaitedPush struct {
 
 func (x *AwaitedPush) Reset() {
 	*x = AwaitedPush{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1787,7 @@ func (x *AwaitedPush) String() string {
 func (*AwaitedPush) ProtoMessage() {}
 
 func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1800,7 @@ func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedPush.ProtoReflect.Descriptor instead.
 func (*AwaitedPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitedPush) GetRepo() uint32 {
@@ -1758,7 +1829,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1841,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1854,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1830,7 +1901,7 @@ type SetRepo struct {
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1913,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1926,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetRepo) GetName() string {
@@ -1962,7 +2033,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2045,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2058,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Origin) GetHostId() string {
@@ -2077,7 +2148,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2160,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2173,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -2123,7 +2194,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2206,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2219,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -2183,7 +2254,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2266,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2279,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FormerName) GetName() string {
@@ -2280,7 +2351,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2363,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2376,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetTeam) GetName() string {
@@ -2374,7 +2445,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2457,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2470,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -2452,7 +2523,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2535,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2548,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Roster) GetTeam() string {
@@ -2523,7 +2594,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2606,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2619,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -2591,7 +2662,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2674,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2687,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -2666,7 +2737,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2749,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2762,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -2775,7 +2846,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2858,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2871,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -2856,7 +2927,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2939,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2952,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Accept) GetName() string {
@@ -3023,7 +3094,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3106,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3119,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Commit) GetId() string {
@@ -3114,7 +3185,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3197,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3210,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Run) GetObject() string {
@@ -3219,7 +3290,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3302,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3315,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -3308,7 +3379,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3391,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3404,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -3375,7 +3446,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3458,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3471,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -3460,7 +3531,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3543,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3556,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3539,7 +3610,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3622,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3635,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -3614,7 +3685,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3697,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3710,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -3697,7 +3768,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3780,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3793,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -3756,7 +3827,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3839,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3852,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3808,7 +3879,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3891,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3904,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -3881,7 +3952,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3964,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3977,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -3957,7 +4028,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4040,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4053,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4022,7 +4093,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4105,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4118,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4097,7 +4168,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4180,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4193,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4171,7 +4242,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4254,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4267,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -4223,7 +4294,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4306,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4319,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -4268,7 +4339,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4351,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4364,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Drain) GetMachine() string {
@@ -4332,7 +4403,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4415,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4428,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Node) GetName() string {
@@ -4437,7 +4508,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4520,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4533,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -4506,7 +4577,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4589,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4602,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4589,7 +4660,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4672,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4685,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -4753,7 +4824,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4836,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4849,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -4829,7 +4900,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4912,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4925,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4893,7 +4964,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +4976,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +4989,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -4970,7 +5041,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5053,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5066,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5077,7 +5148,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5160,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5173,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5237,14 +5308,16 @@ type Meta struct {
 	// As in the newest Batch that had one.
 	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// As Batch.resigns in the newest Batch.
-	Resigned      bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
+	Resigned bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
+	// Oldest first.
+	PutOff        []*PutOff `protobuf:"bytes,231,rep,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5256,7 +5329,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5269,7 +5342,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -5552,6 +5625,13 @@ func (x *Meta) GetResigned() bool {
 	return false
 }
 
+func (x *Meta) GetPutOff() []*PutOff {
+	if x != nil {
+		return x.PutOff
+	}
+	return nil
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5590,7 +5670,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5682,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5695,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -5755,7 +5835,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5847,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5860,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -5807,7 +5887,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5899,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +5912,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -5861,7 +5941,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +5953,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +5966,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -5921,7 +6001,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6013,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6026,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6001,7 +6081,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6093,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6106,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6053,7 +6133,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6065,7 +6145,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6078,7 +6158,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6100,7 +6180,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6192,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6205,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Release) GetVersion() string {
@@ -6306,9 +6386,14 @@ const file_log_proto_rawDesc = "" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
 	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\x124\n" +
 	"\vto_rehearse\x18\xe7\x01 \x01(\v2\x12.spur.AccessChangeR\n" +
-	"toRehearse\"3\n" +
+	"toRehearse\"f\n" +
 	"\tRehearsal\x12&\n" +
-	"\x04done\x18\x01 \x01(\v2\x12.spur.AccessChangeR\x04done\"B\n" +
+	"\x04done\x18\x01 \x01(\v2\x12.spur.AccessChangeR\x04done\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x17\n" +
+	"\ais_over\x18\x03 \x01(\bR\x06isOver\"9\n" +
+	"\x06PutOff\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x15\n" +
+	"\x06due_us\x18\x02 \x01(\x04R\x05dueUs\"B\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -6624,7 +6709,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xcf\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xf7\n" +
 	"\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
@@ -6673,7 +6758,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
-	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\"\x93\x04\n" +
+	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12&\n" +
+	"\aput_off\x18\xe7\x01 \x03(\v2\f.spur.PutOffR\x06putOff\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -6735,7 +6821,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -6751,145 +6837,147 @@ var file_log_proto_goTypes = []any{
 	(*Precondition)(nil),     // 11: spur.Precondition
 	(*Result)(nil),           // 12: spur.Result
 	(*Rehearsal)(nil),        // 13: spur.Rehearsal
-	(*AwaitedPush)(nil),      // 14: spur.AwaitedPush
-	(*Refusal)(nil),          // 15: spur.Refusal
-	(*SetRepo)(nil),          // 16: spur.SetRepo
-	(*Origin)(nil),           // 17: spur.Origin
-	(*Readers)(nil),          // 18: spur.Readers
-	(*DeleteRepo)(nil),       // 19: spur.DeleteRepo
-	(*FormerName)(nil),       // 20: spur.FormerName
-	(*SetTeam)(nil),          // 21: spur.SetTeam
-	(*DraftTeam)(nil),        // 22: spur.DraftTeam
-	(*Roster)(nil),           // 23: spur.Roster
-	(*RosterDraft)(nil),      // 24: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 25: spur.ChangeTeam
-	(*AddToken)(nil),         // 26: spur.AddToken
-	(*RevokeTokens)(nil),     // 27: spur.RevokeTokens
-	(*Accept)(nil),           // 28: spur.Accept
-	(*Commit)(nil),           // 29: spur.Commit
-	(*Run)(nil),              // 30: spur.Run
-	(*BundleRef)(nil),        // 31: spur.BundleRef
-	(*MoveTree)(nil),         // 32: spur.MoveTree
-	(*Checkpoint)(nil),       // 33: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 34: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 35: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 36: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 37: spur.ReportLostEntry
-	(*ForgetGarbage)(nil),    // 38: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 39: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 40: spur.Renewal
-	(*LostPush)(nil),         // 41: spur.LostPush
-	(*MarkShardRepos)(nil),   // 42: spur.MarkShardRepos
-	(*Damage)(nil),           // 43: spur.Damage
-	(*SetShape)(nil),         // 44: spur.SetShape
-	(*SetSpeeds)(nil),        // 45: spur.SetSpeeds
-	(*Drain)(nil),            // 46: spur.Drain
-	(*Node)(nil),             // 47: spur.Node
-	(*Placement)(nil),        // 48: spur.Placement
-	(*StandIn)(nil),          // 49: spur.StandIn
-	(*Repo)(nil),             // 50: spur.Repo
-	(*Embargo)(nil),          // 51: spur.Embargo
-	(*ReaderList)(nil),       // 52: spur.ReaderList
-	(*Hold)(nil),             // 53: spur.Hold
-	(*Push)(nil),             // 54: spur.Push
-	(*PushRow)(nil),          // 55: spur.PushRow
-	(*Meta)(nil),             // 56: spur.Meta
-	(*Update)(nil),           // 57: spur.Update
-	(*AccessChange)(nil),     // 58: spur.AccessChange
-	(*ListOwner)(nil),        // 59: spur.ListOwner
-	(*Slice)(nil),            // 60: spur.Slice
-	(*Op)(nil),               // 61: spur.Op
-	(*Blob)(nil),             // 62: spur.Blob
-	(*FinishUpgrade)(nil),    // 63: spur.FinishUpgrade
-	(*Release)(nil),          // 64: spur.Release
-	nil,                      // 65: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 66: spur.ReportSync
-	(*RetireSync)(nil),       // 67: spur.RetireSync
-	(*BeginPass)(nil),        // 68: spur.BeginPass
-	(*FinishPass)(nil),       // 69: spur.FinishPass
-	(*ResetPermissions)(nil), // 70: spur.ResetPermissions
-	(*Permissions)(nil),      // 71: spur.Permissions
+	(*PutOff)(nil),           // 14: spur.PutOff
+	(*AwaitedPush)(nil),      // 15: spur.AwaitedPush
+	(*Refusal)(nil),          // 16: spur.Refusal
+	(*SetRepo)(nil),          // 17: spur.SetRepo
+	(*Origin)(nil),           // 18: spur.Origin
+	(*Readers)(nil),          // 19: spur.Readers
+	(*DeleteRepo)(nil),       // 20: spur.DeleteRepo
+	(*FormerName)(nil),       // 21: spur.FormerName
+	(*SetTeam)(nil),          // 22: spur.SetTeam
+	(*DraftTeam)(nil),        // 23: spur.DraftTeam
+	(*Roster)(nil),           // 24: spur.Roster
+	(*RosterDraft)(nil),      // 25: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 26: spur.ChangeTeam
+	(*AddToken)(nil),         // 27: spur.AddToken
+	(*RevokeTokens)(nil),     // 28: spur.RevokeTokens
+	(*Accept)(nil),           // 29: spur.Accept
+	(*Commit)(nil),           // 30: spur.Commit
+	(*Run)(nil),              // 31: spur.Run
+	(*BundleRef)(nil),        // 32: spur.BundleRef
+	(*MoveTree)(nil),         // 33: spur.MoveTree
+	(*Checkpoint)(nil),       // 34: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 35: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 36: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 37: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 38: spur.ReportLostEntry
+	(*ForgetGarbage)(nil),    // 39: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 40: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 41: spur.Renewal
+	(*LostPush)(nil),         // 42: spur.LostPush
+	(*MarkShardRepos)(nil),   // 43: spur.MarkShardRepos
+	(*Damage)(nil),           // 44: spur.Damage
+	(*SetShape)(nil),         // 45: spur.SetShape
+	(*SetSpeeds)(nil),        // 46: spur.SetSpeeds
+	(*Drain)(nil),            // 47: spur.Drain
+	(*Node)(nil),             // 48: spur.Node
+	(*Placement)(nil),        // 49: spur.Placement
+	(*StandIn)(nil),          // 50: spur.StandIn
+	(*Repo)(nil),             // 51: spur.Repo
+	(*Embargo)(nil),          // 52: spur.Embargo
+	(*ReaderList)(nil),       // 53: spur.ReaderList
+	(*Hold)(nil),             // 54: spur.Hold
+	(*Push)(nil),             // 55: spur.Push
+	(*PushRow)(nil),          // 56: spur.PushRow
+	(*Meta)(nil),             // 57: spur.Meta
+	(*Update)(nil),           // 58: spur.Update
+	(*AccessChange)(nil),     // 59: spur.AccessChange
+	(*ListOwner)(nil),        // 60: spur.ListOwner
+	(*Slice)(nil),            // 61: spur.Slice
+	(*Op)(nil),               // 62: spur.Op
+	(*Blob)(nil),             // 63: spur.Blob
+	(*FinishUpgrade)(nil),    // 64: spur.FinishUpgrade
+	(*Release)(nil),          // 65: spur.Release
+	nil,                      // 66: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 67: spur.ReportSync
+	(*RetireSync)(nil),       // 68: spur.RetireSync
+	(*BeginPass)(nil),        // 69: spur.BeginPass
+	(*FinishPass)(nil),       // 70: spur.FinishPass
+	(*ResetPermissions)(nil), // 71: spur.ResetPermissions
+	(*Permissions)(nil),      // 72: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	9,  // 1: spur.Batch.commands:type_name -> spur.Command
-	47, // 2: spur.Batch.nodes:type_name -> spur.Node
-	48, // 3: spur.Batch.placements:type_name -> spur.Placement
+	48, // 2: spur.Batch.nodes:type_name -> spur.Node
+	49, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	41, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	42, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	7,  // 7: spur.Batch.splits:type_name -> spur.Splits
 	4,  // 8: spur.Generation.superseded:type_name -> spur.WriterEnd
 	6,  // 9: spur.LogTail.cluster:type_name -> spur.Cluster
-	33, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	34, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
 	7,  // 11: spur.Cluster.splits:type_name -> spur.Splits
 	8,  // 12: spur.Cluster.growth:type_name -> spur.Growth
-	16, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
-	19, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	21, // 15: spur.Command.set_team:type_name -> spur.SetTeam
-	26, // 16: spur.Command.add_token:type_name -> spur.AddToken
-	27, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	28, // 18: spur.Command.accept:type_name -> spur.Accept
-	32, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
-	36, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	46, // 21: spur.Command.drain:type_name -> spur.Drain
-	25, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
-	22, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
-	39, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	42, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	38, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	37, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	66, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	67, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	63, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	68, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	69, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	70, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	44, // 34: spur.Command.set_shape:type_name -> spur.SetShape
-	45, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	17, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
+	20, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	22, // 15: spur.Command.set_team:type_name -> spur.SetTeam
+	27, // 16: spur.Command.add_token:type_name -> spur.AddToken
+	28, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	29, // 18: spur.Command.accept:type_name -> spur.Accept
+	33, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
+	37, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	47, // 21: spur.Command.drain:type_name -> spur.Drain
+	26, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
+	23, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
+	40, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	43, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	39, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	38, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	67, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	68, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	64, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	69, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	70, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	71, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	45, // 34: spur.Command.set_shape:type_name -> spur.SetShape
+	46, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	11, // 36: spur.Command.precondition:type_name -> spur.Precondition
 	10, // 37: spur.Command.growth:type_name -> spur.TableGrowth
 	13, // 38: spur.Command.rehearsal:type_name -> spur.Rehearsal
-	15, // 39: spur.Result.refusal:type_name -> spur.Refusal
-	14, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
-	58, // 41: spur.Result.to_rehearse:type_name -> spur.AccessChange
-	58, // 42: spur.Rehearsal.done:type_name -> spur.AccessChange
-	18, // 43: spur.SetRepo.readers:type_name -> spur.Readers
-	17, // 44: spur.SetRepo.origin:type_name -> spur.Origin
-	17, // 45: spur.FormerName.origin:type_name -> spur.Origin
-	24, // 46: spur.Roster.draft:type_name -> spur.RosterDraft
-	29, // 47: spur.Accept.commit:type_name -> spur.Commit
-	31, // 48: spur.Accept.bundles:type_name -> spur.BundleRef
-	17, // 49: spur.Accept.origin:type_name -> spur.Origin
-	16, // 50: spur.Accept.settings:type_name -> spur.SetRepo
-	30, // 51: spur.Commit.tree:type_name -> spur.Run
-	30, // 52: spur.MoveTree.tree:type_name -> spur.Run
-	34, // 53: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	33, // 54: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	34, // 55: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	33, // 56: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	65, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	49, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
-	29, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
-	29, // 60: spur.Repo.indexed:type_name -> spur.Commit
-	17, // 61: spur.Repo.origin:type_name -> spur.Origin
-	31, // 62: spur.Push.bundles:type_name -> spur.BundleRef
-	54, // 63: spur.PushRow.push:type_name -> spur.Push
-	29, // 64: spur.PushRow.commit:type_name -> spur.Commit
+	16, // 39: spur.Result.refusal:type_name -> spur.Refusal
+	15, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
+	59, // 41: spur.Result.to_rehearse:type_name -> spur.AccessChange
+	59, // 42: spur.Rehearsal.done:type_name -> spur.AccessChange
+	19, // 43: spur.SetRepo.readers:type_name -> spur.Readers
+	18, // 44: spur.SetRepo.origin:type_name -> spur.Origin
+	18, // 45: spur.FormerName.origin:type_name -> spur.Origin
+	25, // 46: spur.Roster.draft:type_name -> spur.RosterDraft
+	30, // 47: spur.Accept.commit:type_name -> spur.Commit
+	32, // 48: spur.Accept.bundles:type_name -> spur.BundleRef
+	18, // 49: spur.Accept.origin:type_name -> spur.Origin
+	17, // 50: spur.Accept.settings:type_name -> spur.SetRepo
+	31, // 51: spur.Commit.tree:type_name -> spur.Run
+	31, // 52: spur.MoveTree.tree:type_name -> spur.Run
+	35, // 53: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	34, // 54: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	35, // 55: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	34, // 56: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	66, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	50, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
+	30, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
+	30, // 60: spur.Repo.indexed:type_name -> spur.Commit
+	18, // 61: spur.Repo.origin:type_name -> spur.Origin
+	32, // 62: spur.Push.bundles:type_name -> spur.BundleRef
+	55, // 63: spur.PushRow.push:type_name -> spur.Push
+	30, // 64: spur.PushRow.commit:type_name -> spur.Commit
 	6,  // 65: spur.Meta.cluster:type_name -> spur.Cluster
-	71, // 66: spur.Meta.permissions:type_name -> spur.Permissions
+	72, // 66: spur.Meta.permissions:type_name -> spur.Permissions
 	3,  // 67: spur.Meta.earlier_generations:type_name -> spur.EpochRange
 	1,  // 68: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	59, // 69: spur.Update.lists:type_name -> spur.ListOwner
-	58, // 70: spur.Update.access:type_name -> spur.AccessChange
-	54, // 71: spur.Update.accepted:type_name -> spur.Push
-	61, // 72: spur.Slice.ops:type_name -> spur.Op
-	62, // 73: spur.Slice.blobs:type_name -> spur.Blob
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	14, // 69: spur.Meta.put_off:type_name -> spur.PutOff
+	60, // 70: spur.Update.lists:type_name -> spur.ListOwner
+	59, // 71: spur.Update.access:type_name -> spur.AccessChange
+	55, // 72: spur.Update.accepted:type_name -> spur.Push
+	62, // 73: spur.Slice.ops:type_name -> spur.Op
+	63, // 74: spur.Slice.blobs:type_name -> spur.Blob
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6925,15 +7013,15 @@ func file_log_proto_init() {
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
 	}
-	file_log_proto_msgTypes[16].OneofWrappers = []any{}
-	file_log_proto_msgTypes[36].OneofWrappers = []any{}
+	file_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_log_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

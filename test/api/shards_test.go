@@ -90,10 +90,25 @@ func TestAHugeRepositorysChangesAreRehearsedAndHoldOnceAnswered(t *testing.T) {
 	w.patch("r", contract.Patch{"public": false})
 	stranger.reads(false)
 	w.reads(true)
+	// Not even a shard with no replica left keeps a removal from landing.
+	for _, process := range cluster.Processes("shard") {
+		process.Pause(t)
+	}
 	w.patch("r", contract.Patch{"readers": []string{}})
-	w.reads(false)
+	w.refused(errorOf(w.user.Repo(t.Context(), w.name("r"), "")), "not_found")
+	for _, process := range cluster.Processes("shard") {
+		process.Resume(t)
+	}
+	harness.Eventually(t, "a whole answer", func(context.Context) error {
+		page := w.page(contract.Search{Query: "@word"})
+		require.Empty(t, page.Results)
+		if page.Partial {
+			return errors.New("it is partial")
+		}
+		return nil
+	})
 	w.remove("r")
-	w.as(w.admin).reads(false)
+	require.Empty(t, w.as(w.admin).page(contract.Search{Query: "@word"}).Results)
 
 	for _, process := range cluster.Processes("shard") {
 		rehearsed, err := process.Metric(t.Context(), "spur_rehearsed_steps_total")

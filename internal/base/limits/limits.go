@@ -39,7 +39,7 @@ const (
 	// GrantWaitTime is how long a change that adds readers waits for earlier pushes to be searchable.
 	GrantWaitTime = 10 * time.Second
 	// RehearsalTime is how long a huge repository's change of access waits for shards to prepare it. A core prepares 400,000 files a second.
-	RehearsalTime = 20 * time.Second
+	RehearsalTime = 10 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
 	// Syncs bounds the reports that the catalog looks through for each search.

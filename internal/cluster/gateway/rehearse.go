@@ -21,7 +21,7 @@ func (s *Server) sendRehearsed(ctx context.Context, command *wire.Command, send 
 	}
 	rehearsing, cancel := context.WithTimeout(ctx, limits.RehearsalTime)
 	defer cancel()
-	command.Rehearsal = &wire.Rehearsal{}
+	command.Rehearsal = &wire.Rehearsal{Request: wire.NewCommandID()}
 	var readyAt time.Time
 	for {
 		result, err := send()
@@ -33,9 +33,7 @@ func (s *Server) sendRehearsed(ctx context.Context, command *wire.Command, send 
 		if readyAt.IsZero() {
 			readyAt = time.Now()
 		}
-		if rehearsing.Err() != nil || s.awaitPushUntil(rehearsing, readyAt.Add(openingWait), result) != nil {
-			command.Rehearsal = nil
-		}
+		command.Rehearsal.IsOver = rehearsing.Err() != nil || s.awaitPushUntil(rehearsing, readyAt.Add(openingWait), result) != nil
 	}
 }
 

@@ -1,8 +1,13 @@
 package state
 
 import (
+	"bytes"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -35,7 +40,7 @@ func (t *txn) putOff(cmd *wire.Command, result *wire.Result) bool {
 
 // hugeTarget returns the repository of a command that may be put off, if that is huge and the command won't be refused.
 func (t *txn) hugeTarget(cmd *wire.Command) *wire.Repo {
-	if cmd.Rehearsal == nil {
+	if cmd.Rehearsal == nil || cmd.Rehearsal.IsOver {
 		return nil
 	}
 	set := cmd.GetSetRepo()
@@ -64,4 +69,64 @@ func (t *txn) wordAfter(repo *wire.Repo, c *wire.SetRepo) access.Word {
 	word := t.wordOf(changed)
 	t.letGoOfList(word)
 	return word
+}
+
+// A removal of access must not be lost because its client or its gateway goes away during the rehearsal. So the log keeps a change that
+// adds no readers, and lands it by itself when the time is up. That is an abandoned write like any other, and so undoes no later one.
+
+func putOffKey(request []byte) key { return in(tablePutOff).raw(request) }
+
+// keepRemoval takes a command that has just been put off.
+func (t *txn) keepRemoval(cmd *wire.Command) {
+	if c := cmd.GetSetRepo(); c == nil || t.couldUndoPush(c) {
+		return
+	}
+	request := cmd.Rehearsal.Request
+	if _, isKept := t.bytes(putOffKey(request)); !isKept {
+		due := t.meta.AgeUs + uint64(limits.RehearsalTime.Microseconds())
+		t.meta.PutOff = append(t.meta.PutOff, &wire.PutOff{Request: request, DueUs: due})
+	}
+	t.put(putOffKey(request), cmd)
+}
+
+// takeRemoval returns the command that is kept for a request, or nil, and keeps it no longer.
+func (t *txn) takeRemoval(request []byte) *wire.Command {
+	i := slices.IndexFunc(t.meta.PutOff, func(kept *wire.PutOff) bool { return bytes.Equal(kept.Request, request) })
+	if i < 0 {
+		return nil
+	}
+	cmd := &wire.Command{}
+	t.get(putOffKey(request), cmd)
+	t.delete(putOffKey(request))
+	t.meta.PutOff = slices.Delete(t.meta.PutOff, i, i+1)
+	return cmd
+}
+
+// landOverdue runs the oldest command that is kept, if it is due. Its result goes under the id of its request.
+func (t *txn) landOverdue() {
+	if len(t.meta.PutOff) == 0 || t.meta.PutOff[0].DueUs > t.meta.AgeUs || t.batch.Closed {
+		return
+	}
+	request := t.meta.PutOff[0].Request
+	cmd := t.takeRemoval(request)
+	cmd.Id, cmd.Rehearsal = request, nil
+	t.serial = len(t.batch.Commands)
+	t.runCommand(cmd, t.judge)
+}
+
+// judgeAttempt is judge for a command that may be a later attempt of a request. Of all those and the one that is kept, only one lands.
+func (t *txn) judgeAttempt(cmd *wire.Command, result *wire.Result) *api.Error {
+	if cmd.Rehearsal.GetDone() == nil {
+		return t.judge(cmd, result)
+	}
+	request, landed := cmd.Rehearsal.Request, &wire.Result{}
+	if t.get(in(tableResult).raw(request), landed) && landed.Version != 0 {
+		proto.Merge(result, landed)
+		return nil
+	}
+	refusal := t.judge(cmd, result)
+	if result.ToRehearse == nil && !result.Overtaken {
+		t.takeRemoval(request)
+	}
+	return refusal
 }

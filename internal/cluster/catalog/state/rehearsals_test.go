@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -25,7 +26,7 @@ func withFiles(t *testing.T, perShard uint64) *history {
 
 // attempt logs a command that may be put off, after a rehearsal that may be nil.
 func (h *history) attempt(command *wire.Command, done *wire.AccessChange) *wire.Result {
-	command.Rehearsal = &wire.Rehearsal{Done: done}
+	command.Rehearsal = &wire.Rehearsal{Done: done, Request: []byte("request")}
 	h.write(&wire.Batch{}, command)
 	result := new(wire.Result)
 	require.NoError(h.t, h.Read(func(v *View) error {
@@ -82,4 +83,51 @@ func TestOnlyTurningPublicWaitsForAPendingPush(t *testing.T) {
 	require.Zero(t, removal.PushNumber)
 	h.attempt(setReaders("o/r"), removal.ToRehearse)
 	require.False(t, h.canRead("ann", "o/r"))
+}
+
+func (h *history) outwaitRehearsal() {
+	h.write(&wire.Batch{ElapsedUs: uint64(limits.RehearsalTime.Microseconds())})
+}
+
+func TestARemovalLandsOnceThoughItsGatewayGoesAway(t *testing.T) {
+	h := withFiles(t, RehearsedFiles)
+	removal := setReaders("o/r")
+	removal.Precondition = &wire.Precondition{Exists: true, Versions: []uint64{h.repo("o/r").Version}}
+	change := h.attempt(removal, nil).ToRehearse
+	h.write(&wire.Batch{ElapsedUs: 1})
+	require.True(t, h.canRead("ann", "o/r"))
+	h.outwaitRehearsal()
+	require.False(t, h.canRead("ann", "o/r"))
+	require.Empty(t, h.Meta().PutOff)
+
+	version := h.repo("o/r").Version
+	h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
+	require.Equal(t, version, h.attempt(removal, change).Version, "the gateway was only paused")
+	require.True(t, h.canRead("bob", "o/r"))
+}
+
+func TestNothingElseLandsAfterItsRehearsal(t *testing.T) {
+	for name, play := range map[string]func(*history){
+		"a grant": func(h *history) { h.attempt(setPublic("o/r"), nil) },
+		"a deletion": func(h *history) {
+			h.attempt(&wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/r"}}}, nil)
+		},
+		"a removal that a later write has overtaken": func(h *history) {
+			removal := setReaders("o/r")
+			removal.UnchangedSince = h.Meta().Epoch
+			h.attempt(removal, nil)
+			h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
+		},
+		"a removal that has been answered": func(h *history) {
+			h.attempt(setReaders("o/r"), h.attempt(setReaders("o/r"), nil).ToRehearse)
+			h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
+		},
+	} {
+		h := withFiles(t, RehearsedFiles)
+		play(h)
+		before := h.repo("o/r")
+		h.outwaitRehearsal()
+		require.True(t, proto.Equal(before, h.repo("o/r")), name)
+		require.Empty(t, h.Meta().PutOff, name)
+	}
 }

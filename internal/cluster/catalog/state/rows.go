@@ -41,6 +41,7 @@ const (
 	tableExpiry     = 'x'
 	tablePush       = 's'
 	tableResult     = 'c'
+	tablePutOff     = '>'
 	tableUpdate     = 'U'
 	tableHold       = 'H'
 	tableGarbage    = 'G'

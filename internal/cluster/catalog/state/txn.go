@@ -73,7 +73,8 @@ func (t *txn) run() map[string]*wire.Result {
 	t.extendTrail()
 	t.recordLineage()
 	t.advanceClock()
-	results := t.runCommands(t.judge)
+	results := t.runCommands(t.judgeAttempt)
+	t.landOverdue()
 	t.recordProgress()
 	t.place()
 	t.advanceSplits()
@@ -117,19 +118,22 @@ func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) ma
 	results := make(map[string]*wire.Result, len(t.batch.Commands))
 	for i, cmd := range t.batch.Commands {
 		t.serial = i
-		result := &wire.Result{Epoch: t.meta.Epoch}
-		results[string(cmd.Id)] = result
-		k := in(tableResult).raw(cmd.Id)
-		if t.get(k, result) {
-			continue
-		}
-		if err := judge(cmd, result); err != nil {
-			result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
-		}
-		t.put(k, result)
-		t.later(tableAtHorizon, choreDelete, k)
+		results[string(cmd.Id)] = t.runCommand(cmd, judge)
 	}
 	return results
+}
+
+func (t *txn) runCommand(cmd *wire.Command, judge func(*wire.Command, *wire.Result) *api.Error) *wire.Result {
+	result, k := &wire.Result{Epoch: t.meta.Epoch}, in(tableResult).raw(cmd.Id)
+	if t.get(k, result) {
+		return result
+	}
+	if err := judge(cmd, result); err != nil {
+		result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
+	}
+	t.put(k, result)
+	t.later(tableAtHorizon, choreDelete, k)
+	return result
 }
 
 // judge drops a command, refuses it or runs it.
@@ -142,6 +146,7 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 		return err
 	}
 	if t.putOff(cmd, result) {
+		t.keepRemoval(cmd)
 		return nil
 	}
 	return t.command(cmd, result)
