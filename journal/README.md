@@ -32,6 +32,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [rosters](rosters.md) | How a large team changes at once, in short entries |
 | [order-of-writes-and-reads](order-of-writes-and-reads.md) | Why the lease went again, and how an abandoned write is kept from landing late |
 | [witnesses](witnesses.md) | How a search begins while etcd can neither write nor elect |
+| [provisional-begin](provisional-begin.md) | How shards are asked before the witnesses have answered |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |

@@ -476,7 +476,11 @@ type BeginRequest struct {
 	// The query is new, though the snapshot is old. So its names must still mean what they did then.
 	NewQuery bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
 	// For a later page: the head at the first.
-	RankedAt      uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
+	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
+	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
+	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
+	// Asks whether that answer, to the same search, holds.
+	Confirm       *Provisional `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +571,83 @@ func (x *BeginRequest) GetRankedAt() uint64 {
 	return 0
 }
 
+func (x *BeginRequest) GetTakesProvisional() bool {
+	if x != nil {
+		return x.TakesProvisional
+	}
+	return false
+}
+
+func (x *BeginRequest) GetConfirm() *Provisional {
+	if x != nil {
+		return x.Confirm
+	}
+	return nil
+}
+
+// Provisional marks an answer that a catalog gave before it had heard from the witnesses.
+type Provisional struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names its read of the witnesses, which began after the search did.
+	Read uint64 `protobuf:"fixed64,1,opt,name=read,proto3" json:"read,omitempty"`
+	// The newest entry that the answer includes.
+	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	HeadHash      uint64 `protobuf:"fixed64,3,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provisional) Reset() {
+	*x = Provisional{}
+	mi := &file_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provisional) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provisional) ProtoMessage() {}
+
+func (x *Provisional) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provisional.ProtoReflect.Descriptor instead.
+func (*Provisional) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Provisional) GetRead() uint64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
+func (x *Provisional) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *Provisional) GetHeadHash() uint64 {
+	if x != nil {
+		return x.HeadHash
+	}
+	return 0
+}
+
 type BeginResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -603,14 +684,17 @@ type BeginResponse struct {
 	// What resolving ref: terms is charged, in microseconds of a core.
 	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
 	// The cluster's format.
-	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The answer that the request named holds, and no other field is set. Otherwise this one replaces it.
+	Confirms      bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +706,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +719,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginResponse) GetCluster() *Cluster {
@@ -785,6 +869,20 @@ func (x *BeginResponse) GetFormat() uint32 {
 	return 0
 }
 
+func (x *BeginResponse) GetProvisional() *Provisional {
+	if x != nil {
+		return x.Provisional
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 type Lag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos uint32                 `protobuf:"varint,1,opt,name=repos,proto3" json:"repos,omitempty"`
@@ -798,7 +896,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +908,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +921,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lag) GetRepos() uint32 {
@@ -858,7 +956,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +968,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +981,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Behind) GetRepo() string {
@@ -925,7 +1023,7 @@ type RepoName struct {
 
 func (x *RepoName) Reset() {
 	*x = RepoName{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1035,7 @@ func (x *RepoName) String() string {
 func (*RepoName) ProtoMessage() {}
 
 func (x *RepoName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1048,7 @@ func (x *RepoName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoName.ProtoReflect.Descriptor instead.
 func (*RepoName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RepoName) GetId() uint32 {
@@ -1016,7 +1114,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1126,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1139,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeRequest) GetContentEpoch() uint64 {
@@ -1099,7 +1197,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1209,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1222,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeResponse) GetRepos() []*RepoName {
@@ -1160,7 +1258,7 @@ type GetRepoRequest struct {
 
 func (x *GetRepoRequest) Reset() {
 	*x = GetRepoRequest{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1270,7 @@ func (x *GetRepoRequest) String() string {
 func (*GetRepoRequest) ProtoMessage() {}
 
 func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1283,7 @@ func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoRequest.ProtoReflect.Descriptor instead.
 func (*GetRepoRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRepoRequest) GetCredentials() *Credentials {
@@ -1241,7 +1339,7 @@ type GetRepoResponse struct {
 
 func (x *GetRepoResponse) Reset() {
 	*x = GetRepoResponse{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1351,7 @@ func (x *GetRepoResponse) String() string {
 func (*GetRepoResponse) ProtoMessage() {}
 
 func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1364,7 @@ func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoResponse.ProtoReflect.Descriptor instead.
 func (*GetRepoResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRepoResponse) GetCluster() *Cluster {
@@ -1380,7 +1478,7 @@ type ListReposRequest struct {
 
 func (x *ListReposRequest) Reset() {
 	*x = ListReposRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1490,7 @@ func (x *ListReposRequest) String() string {
 func (*ListReposRequest) ProtoMessage() {}
 
 func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1503,7 @@ func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposRequest.ProtoReflect.Descriptor instead.
 func (*ListReposRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListReposRequest) GetSnapshot() uint64 {
@@ -1447,7 +1545,7 @@ type ListReposResponse struct {
 
 func (x *ListReposResponse) Reset() {
 	*x = ListReposResponse{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1557,7 @@ func (x *ListReposResponse) String() string {
 func (*ListReposResponse) ProtoMessage() {}
 
 func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1570,7 @@ func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposResponse.ProtoReflect.Descriptor instead.
 func (*ListReposResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReposResponse) GetRepos() []*Repo {
@@ -1533,7 +1631,7 @@ type ListReadableRequest struct {
 
 func (x *ListReadableRequest) Reset() {
 	*x = ListReadableRequest{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1643,7 @@ func (x *ListReadableRequest) String() string {
 func (*ListReadableRequest) ProtoMessage() {}
 
 func (x *ListReadableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1656,7 @@ func (x *ListReadableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReadableRequest.ProtoReflect.Descriptor instead.
 func (*ListReadableRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReadableRequest) GetCredentials() *Credentials {
@@ -1615,7 +1713,7 @@ type ListReadableResponse struct {
 
 func (x *ListReadableResponse) Reset() {
 	*x = ListReadableResponse{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1725,7 @@ func (x *ListReadableResponse) String() string {
 func (*ListReadableResponse) ProtoMessage() {}
 
 func (x *ListReadableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1738,7 @@ func (x *ListReadableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReadableResponse.ProtoReflect.Descriptor instead.
 func (*ListReadableResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListReadableResponse) GetRepos() []*Repo {
@@ -1699,7 +1797,7 @@ type Mirrored struct {
 
 func (x *Mirrored) Reset() {
 	*x = Mirrored{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1809,7 @@ func (x *Mirrored) String() string {
 func (*Mirrored) ProtoMessage() {}
 
 func (x *Mirrored) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1822,7 @@ func (x *Mirrored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirrored.ProtoReflect.Descriptor instead.
 func (*Mirrored) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mirrored) GetSync() string {
@@ -1767,7 +1865,7 @@ type SyncStatus struct {
 
 func (x *SyncStatus) Reset() {
 	*x = SyncStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1877,7 @@ func (x *SyncStatus) String() string {
 func (*SyncStatus) ProtoMessage() {}
 
 func (x *SyncStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1890,7 @@ func (x *SyncStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncStatus.ProtoReflect.Descriptor instead.
 func (*SyncStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SyncStatus) GetSync() *Sync {
@@ -1837,7 +1935,7 @@ type MirrorStatus struct {
 
 func (x *MirrorStatus) Reset() {
 	*x = MirrorStatus{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1947,7 @@ func (x *MirrorStatus) String() string {
 func (*MirrorStatus) ProtoMessage() {}
 
 func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1960,7 @@ func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
 func (*MirrorStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MirrorStatus) GetStale() *Lag {
@@ -1904,7 +2002,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2014,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2027,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseStatus) GetPermissions() *Permissions {
@@ -1955,7 +2053,7 @@ type ListSyncsRequest struct {
 
 func (x *ListSyncsRequest) Reset() {
 	*x = ListSyncsRequest{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2065,7 @@ func (x *ListSyncsRequest) String() string {
 func (*ListSyncsRequest) ProtoMessage() {}
 
 func (x *ListSyncsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2078,7 @@ func (x *ListSyncsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSyncsRequest.ProtoReflect.Descriptor instead.
 func (*ListSyncsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSyncsRequest) GetAfter() string {
@@ -2000,7 +2098,7 @@ type ListSyncsResponse struct {
 
 func (x *ListSyncsResponse) Reset() {
 	*x = ListSyncsResponse{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2110,7 @@ func (x *ListSyncsResponse) String() string {
 func (*ListSyncsResponse) ProtoMessage() {}
 
 func (x *ListSyncsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2123,7 @@ func (x *ListSyncsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSyncsResponse.ProtoReflect.Descriptor instead.
 func (*ListSyncsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListSyncsResponse) GetSyncs() []*SyncStatus {
@@ -2051,7 +2149,7 @@ type GetTeamRequest struct {
 
 func (x *GetTeamRequest) Reset() {
 	*x = GetTeamRequest{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2161,7 @@ func (x *GetTeamRequest) String() string {
 func (*GetTeamRequest) ProtoMessage() {}
 
 func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2174,7 @@ func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
 func (*GetTeamRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTeamRequest) GetName() string {
@@ -2096,7 +2194,7 @@ type GetTeamResponse struct {
 
 func (x *GetTeamResponse) Reset() {
 	*x = GetTeamResponse{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2206,7 @@ func (x *GetTeamResponse) String() string {
 func (*GetTeamResponse) ProtoMessage() {}
 
 func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2219,7 @@ func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
 func (*GetTeamResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTeamResponse) GetTeam() *SetTeam {
@@ -2143,7 +2241,7 @@ type ListFormerNamesRequest struct {
 
 func (x *ListFormerNamesRequest) Reset() {
 	*x = ListFormerNamesRequest{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2253,7 @@ func (x *ListFormerNamesRequest) String() string {
 func (*ListFormerNamesRequest) ProtoMessage() {}
 
 func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2266,7 @@ func (x *ListFormerNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFormerNamesRequest) GetName() string {
@@ -2196,7 +2294,7 @@ type ListFormerNamesResponse struct {
 
 func (x *ListFormerNamesResponse) Reset() {
 	*x = ListFormerNamesResponse{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2306,7 @@ func (x *ListFormerNamesResponse) String() string {
 func (*ListFormerNamesResponse) ProtoMessage() {}
 
 func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2319,7 @@ func (x *ListFormerNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFormerNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListFormerNamesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFormerNamesResponse) GetNames() []*FormerName {
@@ -2247,7 +2345,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2357,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2370,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -2292,7 +2390,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2402,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2415,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -2345,7 +2443,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2455,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2468,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -2398,7 +2496,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2508,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2521,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -2452,7 +2550,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2562,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2575,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -2513,7 +2611,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2623,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2636,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -2566,7 +2664,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2676,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2689,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -2621,7 +2719,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2731,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2744,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -2680,7 +2778,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2790,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2803,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -2729,7 +2827,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2839,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2852,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -2796,7 +2894,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2906,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2919,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -2847,7 +2945,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2957,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2970,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Scrubber) GetName() string {
@@ -2897,7 +2995,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3007,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3020,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -3003,7 +3101,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3113,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3126,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -3180,7 +3278,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3290,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3303,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ObjectName) GetName() string {
@@ -3223,7 +3321,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3333,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3346,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -3270,7 +3368,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3380,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3393,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -3359,7 +3457,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3469,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3482,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -3419,7 +3517,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3529,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3542,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -3471,7 +3569,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3581,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3594,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -3519,7 +3617,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3629,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3642,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -3580,7 +3678,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3690,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3703,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -3646,7 +3744,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3756,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3769,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -3769,7 +3867,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3879,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3892,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -3890,7 +3988,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +4000,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4013,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{53}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -3965,7 +4063,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4075,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4088,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -4024,7 +4122,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4134,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4147,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -4109,7 +4207,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4219,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4232,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{56}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -4363,7 +4461,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4473,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4486,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{57}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -4430,7 +4528,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4540,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4553,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{58}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -4486,7 +4584,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4596,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4609,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -4559,7 +4657,7 @@ type MoveLogResponse struct {
 
 func (x *MoveLogResponse) Reset() {
 	*x = MoveLogResponse{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4669,7 @@ func (x *MoveLogResponse) String() string {
 func (*MoveLogResponse) ProtoMessage() {}
 
 func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4682,7 @@ func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
 func (*MoveLogResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MoveLogResponse) GetFailure() string {
@@ -4609,7 +4707,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4719,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4732,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -4692,7 +4790,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4802,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4815,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{62}
+	return file_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -4801,7 +4899,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x8b\x02\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe7\x02\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -4811,7 +4909,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
-	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\"\xf8\x04\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12,\n" +
+	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
+	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\"R\n" +
+	"\vProvisional\x12\x12\n" +
+	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xcb\x05\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -4837,7 +4941,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\x12\x17\n" +
 	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"W\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
+	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
+	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +
@@ -5272,7 +5378,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5283,232 +5389,235 @@ var file_cluster_proto_goTypes = []any{
 	(*IdentifyResponse)(nil),        // 6: spur.IdentifyResponse
 	(*TokenOwner)(nil),              // 7: spur.TokenOwner
 	(*BeginRequest)(nil),            // 8: spur.BeginRequest
-	(*BeginResponse)(nil),           // 9: spur.BeginResponse
-	(*Lag)(nil),                     // 10: spur.Lag
-	(*Behind)(nil),                  // 11: spur.Behind
-	(*RepoName)(nil),                // 12: spur.RepoName
-	(*DescribeRequest)(nil),         // 13: spur.DescribeRequest
-	(*DescribeResponse)(nil),        // 14: spur.DescribeResponse
-	(*GetRepoRequest)(nil),          // 15: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),         // 16: spur.GetRepoResponse
-	(*ListReposRequest)(nil),        // 17: spur.ListReposRequest
-	(*ListReposResponse)(nil),       // 18: spur.ListReposResponse
-	(*ListReadableRequest)(nil),     // 19: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),    // 20: spur.ListReadableResponse
-	(*Mirrored)(nil),                // 21: spur.Mirrored
-	(*SyncStatus)(nil),              // 22: spur.SyncStatus
-	(*MirrorStatus)(nil),            // 23: spur.MirrorStatus
-	(*LeaseStatus)(nil),             // 24: spur.LeaseStatus
-	(*ListSyncsRequest)(nil),        // 25: spur.ListSyncsRequest
-	(*ListSyncsResponse)(nil),       // 26: spur.ListSyncsResponse
-	(*GetTeamRequest)(nil),          // 27: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 28: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 29: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 30: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 31: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 32: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 33: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 34: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 35: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 36: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 37: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 38: spur.PinRequest
-	(*GetMapRequest)(nil),           // 39: spur.GetMapRequest
-	(*Map)(nil),                     // 40: spur.Map
-	(*RepairTreeRequest)(nil),       // 41: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 42: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 43: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 44: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 45: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 46: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 47: spur.AccessPage
-	(*PastWord)(nil),                // 48: spur.PastWord
-	(*FollowRequest)(nil),           // 49: spur.FollowRequest
-	(*Updates)(nil),                 // 50: spur.Updates
-	(*Reports)(nil),                 // 51: spur.Reports
-	(*Feeders)(nil),                 // 52: spur.Feeders
-	(*NodeReport)(nil),              // 53: spur.NodeReport
-	(*ReplicaReport)(nil),           // 54: spur.ReplicaReport
-	(*Assignment)(nil),              // 55: spur.Assignment
-	(*SlicesRequest)(nil),           // 56: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 57: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 58: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 59: spur.PaceRequest
-	(*PaceResponse)(nil),            // 60: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 61: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 62: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 63: spur.EtcdMember
-	(*NodeStatus)(nil),              // 64: spur.NodeStatus
-	nil,                             // 65: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 66: spur.ListReposResponse.MirroredEntry
-	nil,                             // 67: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 68: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 69: spur.ReplicaReport.PushesEntry
-	nil,                             // 70: spur.SlicesResponse.SlicesEntry
-	nil,                             // 71: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 72: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 73: spur.Cluster
-	(*View)(nil),                    // 74: spur.View
-	(*Repo)(nil),                    // 75: spur.Repo
-	(*BundleRef)(nil),               // 76: spur.BundleRef
-	(*StoreMarker)(nil),             // 77: spur.StoreMarker
-	(*Sync)(nil),                    // 78: spur.Sync
-	(*Permissions)(nil),             // 79: spur.Permissions
-	(*SetTeam)(nil),                 // 80: spur.SetTeam
-	(*FormerName)(nil),              // 81: spur.FormerName
-	(*AddToken)(nil),                // 82: spur.AddToken
-	(*Node)(nil),                    // 83: spur.Node
-	(*Placement)(nil),               // 84: spur.Placement
-	(*LostPush)(nil),                // 85: spur.LostPush
-	(*Checkpoint)(nil),              // 86: spur.Checkpoint
-	(*Renewal)(nil),                 // 87: spur.Renewal
-	(*CheckpointFile)(nil),          // 88: spur.CheckpointFile
-	(*Update)(nil),                  // 89: spur.Update
-	(*Release)(nil),                 // 90: spur.Release
-	(*Command)(nil),                 // 91: spur.Command
-	(*Run)(nil),                     // 92: spur.Run
-	(*Result)(nil),                  // 93: spur.Result
-	(*Commit)(nil),                  // 94: spur.Commit
+	(*Provisional)(nil),             // 9: spur.Provisional
+	(*BeginResponse)(nil),           // 10: spur.BeginResponse
+	(*Lag)(nil),                     // 11: spur.Lag
+	(*Behind)(nil),                  // 12: spur.Behind
+	(*RepoName)(nil),                // 13: spur.RepoName
+	(*DescribeRequest)(nil),         // 14: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 15: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 16: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 17: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 18: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 19: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 20: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 21: spur.ListReadableResponse
+	(*Mirrored)(nil),                // 22: spur.Mirrored
+	(*SyncStatus)(nil),              // 23: spur.SyncStatus
+	(*MirrorStatus)(nil),            // 24: spur.MirrorStatus
+	(*LeaseStatus)(nil),             // 25: spur.LeaseStatus
+	(*ListSyncsRequest)(nil),        // 26: spur.ListSyncsRequest
+	(*ListSyncsResponse)(nil),       // 27: spur.ListSyncsResponse
+	(*GetTeamRequest)(nil),          // 28: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 29: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 30: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 31: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 32: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 33: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 34: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 35: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 36: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 37: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 38: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 39: spur.PinRequest
+	(*GetMapRequest)(nil),           // 40: spur.GetMapRequest
+	(*Map)(nil),                     // 41: spur.Map
+	(*RepairTreeRequest)(nil),       // 42: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 43: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 44: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 45: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 46: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 47: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 48: spur.AccessPage
+	(*PastWord)(nil),                // 49: spur.PastWord
+	(*FollowRequest)(nil),           // 50: spur.FollowRequest
+	(*Updates)(nil),                 // 51: spur.Updates
+	(*Reports)(nil),                 // 52: spur.Reports
+	(*Feeders)(nil),                 // 53: spur.Feeders
+	(*NodeReport)(nil),              // 54: spur.NodeReport
+	(*ReplicaReport)(nil),           // 55: spur.ReplicaReport
+	(*Assignment)(nil),              // 56: spur.Assignment
+	(*SlicesRequest)(nil),           // 57: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 58: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 59: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 60: spur.PaceRequest
+	(*PaceResponse)(nil),            // 61: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 62: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 63: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 64: spur.EtcdMember
+	(*NodeStatus)(nil),              // 65: spur.NodeStatus
+	nil,                             // 66: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 67: spur.ListReposResponse.MirroredEntry
+	nil,                             // 68: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 69: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 70: spur.ReplicaReport.PushesEntry
+	nil,                             // 71: spur.SlicesResponse.SlicesEntry
+	nil,                             // 72: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 73: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 74: spur.Cluster
+	(*View)(nil),                    // 75: spur.View
+	(*Repo)(nil),                    // 76: spur.Repo
+	(*BundleRef)(nil),               // 77: spur.BundleRef
+	(*StoreMarker)(nil),             // 78: spur.StoreMarker
+	(*Sync)(nil),                    // 79: spur.Sync
+	(*Permissions)(nil),             // 80: spur.Permissions
+	(*SetTeam)(nil),                 // 81: spur.SetTeam
+	(*FormerName)(nil),              // 82: spur.FormerName
+	(*AddToken)(nil),                // 83: spur.AddToken
+	(*Node)(nil),                    // 84: spur.Node
+	(*Placement)(nil),               // 85: spur.Placement
+	(*LostPush)(nil),                // 86: spur.LostPush
+	(*Checkpoint)(nil),              // 87: spur.Checkpoint
+	(*Renewal)(nil),                 // 88: spur.Renewal
+	(*CheckpointFile)(nil),          // 89: spur.CheckpointFile
+	(*Update)(nil),                  // 90: spur.Update
+	(*Release)(nil),                 // 91: spur.Release
+	(*Command)(nil),                 // 92: spur.Command
+	(*Run)(nil),                     // 93: spur.Run
+	(*Result)(nil),                  // 94: spur.Result
+	(*Commit)(nil),                  // 95: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	73,  // 2: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	74,  // 3: spur.BeginResponse.view:type_name -> spur.View
-	10,  // 4: spur.BeginResponse.lag:type_name -> spur.Lag
-	10,  // 5: spur.BeginResponse.stale:type_name -> spur.Lag
-	12,  // 6: spur.BeginResponse.named:type_name -> spur.RepoName
-	11,  // 7: spur.Lag.behind:type_name -> spur.Behind
-	12,  // 8: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	4,   // 9: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	73,  // 10: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	75,  // 11: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	21,  // 12: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	76,  // 13: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	77,  // 14: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	75,  // 15: spur.ListReposResponse.repos:type_name -> spur.Repo
-	65,  // 16: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	66,  // 17: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	4,   // 18: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	75,  // 19: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	67,  // 20: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	68,  // 21: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	78,  // 22: spur.SyncStatus.sync:type_name -> spur.Sync
-	10,  // 23: spur.MirrorStatus.stale:type_name -> spur.Lag
-	22,  // 24: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	24,  // 25: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	79,  // 26: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	22,  // 27: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	80,  // 28: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	81,  // 29: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	82,  // 30: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	36,  // 31: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	73,  // 32: spur.Map.cluster:type_name -> spur.Cluster
-	83,  // 33: spur.Map.nodes:type_name -> spur.Node
-	84,  // 34: spur.Map.placements:type_name -> spur.Placement
-	85,  // 35: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	86,  // 36: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	87,  // 37: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	77,  // 38: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	88,  // 39: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	86,  // 40: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	87,  // 41: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	48,  // 42: spur.AccessPage.history:type_name -> spur.PastWord
-	89,  // 43: spur.Updates.list:type_name -> spur.Update
-	53,  // 44: spur.Reports.list:type_name -> spur.NodeReport
-	90,  // 45: spur.Reports.release:type_name -> spur.Release
-	83,  // 46: spur.NodeReport.node:type_name -> spur.Node
-	54,  // 47: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	69,  // 48: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	85,  // 49: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	73,  // 50: spur.Assignment.cluster:type_name -> spur.Cluster
-	76,  // 51: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	70,  // 52: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	73,  // 53: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	10,  // 54: spur.ClusterStatus.lag:type_name -> spur.Lag
-	23,  // 55: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	64,  // 56: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 57: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	71,  // 58: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	72,  // 59: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	63,  // 60: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	90,  // 61: spur.CatalogHealth.release:type_name -> spur.Release
-	63,  // 62: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	90,  // 63: spur.EtcdMember.release:type_name -> spur.Release
-	83,  // 64: spur.NodeStatus.node:type_name -> spur.Node
-	21,  // 65: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	21,  // 66: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 67: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	90,  // 68: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 69: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	13,  // 70: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	15,  // 71: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	17,  // 72: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	19,  // 73: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	27,  // 74: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	31,  // 75: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	29,  // 76: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	25,  // 77: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	33,  // 78: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 79: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	35,  // 80: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	39,  // 81: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	43,  // 82: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	46,  // 83: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	49,  // 84: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 85: spur.Catalog.Health:input_type -> spur.Empty
-	91,  // 86: spur.Catalog.Submit:input_type -> spur.Command
-	35,  // 87: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	38,  // 88: spur.Catalog.Pin:input_type -> spur.PinRequest
-	51,  // 89: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 90: spur.Catalog.Status:input_type -> spur.Empty
-	59,  // 91: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	41,  // 92: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	42,  // 93: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	45,  // 94: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 95: spur.Catalog.MoveLog:input_type -> spur.Empty
-	91,  // 96: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	38,  // 97: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	35,  // 98: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	56,  // 99: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	92,  // 100: spur.Trees.ReadRun:input_type -> spur.Run
-	9,   // 101: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	14,  // 102: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	16,  // 103: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	18,  // 104: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	20,  // 105: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	28,  // 106: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	32,  // 107: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	30,  // 108: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	26,  // 109: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	34,  // 110: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 111: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 112: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	40,  // 113: spur.Catalog.GetMap:output_type -> spur.Map
-	44,  // 114: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	47,  // 115: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	50,  // 116: spur.Catalog.Follow:output_type -> spur.Updates
-	61,  // 117: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	93,  // 118: spur.Catalog.Submit:output_type -> spur.Result
-	37,  // 119: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 120: spur.Catalog.Pin:output_type -> spur.Empty
-	52,  // 121: spur.Catalog.Report:output_type -> spur.Feeders
-	58,  // 122: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	60,  // 123: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	94,  // 124: spur.Catalog.RepairTree:output_type -> spur.Commit
-	42,  // 125: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 126: spur.Catalog.FindObject:output_type -> spur.Empty
-	62,  // 127: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	93,  // 128: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,   // 129: spur.Catalog.RelayPin:output_type -> spur.Empty
-	37,  // 130: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	57,  // 131: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 132: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	101, // [101:133] is the sub-list for method output_type
-	69,  // [69:101] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	9,   // 2: spur.BeginRequest.confirm:type_name -> spur.Provisional
+	74,  // 3: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	75,  // 4: spur.BeginResponse.view:type_name -> spur.View
+	11,  // 5: spur.BeginResponse.lag:type_name -> spur.Lag
+	11,  // 6: spur.BeginResponse.stale:type_name -> spur.Lag
+	13,  // 7: spur.BeginResponse.named:type_name -> spur.RepoName
+	9,   // 8: spur.BeginResponse.provisional:type_name -> spur.Provisional
+	12,  // 9: spur.Lag.behind:type_name -> spur.Behind
+	13,  // 10: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	4,   // 11: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	74,  // 12: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	76,  // 13: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	22,  // 14: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	77,  // 15: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	78,  // 16: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	76,  // 17: spur.ListReposResponse.repos:type_name -> spur.Repo
+	66,  // 18: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	67,  // 19: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	4,   // 20: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	76,  // 21: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	68,  // 22: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	69,  // 23: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	79,  // 24: spur.SyncStatus.sync:type_name -> spur.Sync
+	11,  // 25: spur.MirrorStatus.stale:type_name -> spur.Lag
+	23,  // 26: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	25,  // 27: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	80,  // 28: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	23,  // 29: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	81,  // 30: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	82,  // 31: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	83,  // 32: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	37,  // 33: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	74,  // 34: spur.Map.cluster:type_name -> spur.Cluster
+	84,  // 35: spur.Map.nodes:type_name -> spur.Node
+	85,  // 36: spur.Map.placements:type_name -> spur.Placement
+	86,  // 37: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	87,  // 38: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	88,  // 39: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	78,  // 40: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	89,  // 41: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	87,  // 42: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	88,  // 43: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	49,  // 44: spur.AccessPage.history:type_name -> spur.PastWord
+	90,  // 45: spur.Updates.list:type_name -> spur.Update
+	54,  // 46: spur.Reports.list:type_name -> spur.NodeReport
+	91,  // 47: spur.Reports.release:type_name -> spur.Release
+	84,  // 48: spur.NodeReport.node:type_name -> spur.Node
+	55,  // 49: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	70,  // 50: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	86,  // 51: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	74,  // 52: spur.Assignment.cluster:type_name -> spur.Cluster
+	77,  // 53: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	71,  // 54: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	74,  // 55: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	11,  // 56: spur.ClusterStatus.lag:type_name -> spur.Lag
+	24,  // 57: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	65,  // 58: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 59: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	72,  // 60: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	73,  // 61: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	64,  // 62: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	91,  // 63: spur.CatalogHealth.release:type_name -> spur.Release
+	64,  // 64: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	91,  // 65: spur.EtcdMember.release:type_name -> spur.Release
+	84,  // 66: spur.NodeStatus.node:type_name -> spur.Node
+	22,  // 67: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	22,  // 68: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 69: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	91,  // 70: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 71: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	14,  // 72: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	16,  // 73: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	18,  // 74: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	20,  // 75: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	28,  // 76: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	32,  // 77: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	30,  // 78: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26,  // 79: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	34,  // 80: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 81: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	36,  // 82: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	40,  // 83: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	44,  // 84: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	47,  // 85: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	50,  // 86: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 87: spur.Catalog.Health:input_type -> spur.Empty
+	92,  // 88: spur.Catalog.Submit:input_type -> spur.Command
+	36,  // 89: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	39,  // 90: spur.Catalog.Pin:input_type -> spur.PinRequest
+	52,  // 91: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 92: spur.Catalog.Status:input_type -> spur.Empty
+	60,  // 93: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	42,  // 94: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	43,  // 95: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	46,  // 96: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 97: spur.Catalog.MoveLog:input_type -> spur.Empty
+	92,  // 98: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	39,  // 99: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 100: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	57,  // 101: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	93,  // 102: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 103: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 104: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 105: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 106: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 107: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 108: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 109: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 110: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 111: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 112: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 113: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 114: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 115: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 116: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 117: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 118: spur.Catalog.Follow:output_type -> spur.Updates
+	62,  // 119: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	94,  // 120: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 121: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 122: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 123: spur.Catalog.Report:output_type -> spur.Feeders
+	59,  // 124: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61,  // 125: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	95,  // 126: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 127: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 128: spur.Catalog.FindObject:output_type -> spur.Empty
+	63,  // 129: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	94,  // 130: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,   // 131: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 132: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	58,  // 133: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 134: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	103, // [103:135] is the sub-list for method output_type
+	71,  // [71:103] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5520,15 +5629,15 @@ func file_cluster_proto_init() {
 	file_permissions_proto_init()
 	file_search_proto_init()
 	file_sync_proto_init()
-	file_cluster_proto_msgTypes[34].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[51].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[35].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A read is slow once it has taken slowRead, which one within a machine seldom does. Up to mostReads then overlap.
 	slowRead  = time.Millisecond
 	mostReads = 4
+	// After so many slow reads running, the cause is taken to be the distance and not a moment's load.
+	farAfter = 16
 )
 
 // barrier makes reads linearizable. It relies on no clock, and the leader passes it as any replica does:
@@ -38,9 +41,13 @@ type sharedRead struct {
 	running int
 	// latest is when a read last began.
 	latest time.Time
+	// slowStreak counts the last reads that all succeeded, and were slow.
+	slowStreak int
 }
 
 type headRead struct {
+	// id is random.
+	id    uint64
 	done  chan struct{}
 	began time.Time
 	head  log.Position
@@ -78,25 +85,68 @@ type readPosition func(context.Context) (log.Position, error)
 
 // share returns a read that began after the call.
 func (r *replica) share(ctx context.Context, b *sharedRead, fetch readPosition) (*headRead, error) {
+	read := r.join(b, fetch)
+	return read, read.await(ctx)
+}
+
+// join is share, but doesn't wait for the read.
+func (r *replica) join(b *sharedRead, fetch readPosition) *headRead {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.next == nil {
-		b.next = &headRead{done: make(chan struct{})}
+		b.next = &headRead{id: rand.Uint64(), done: make(chan struct{})}
 	}
-	read := b.next
 	if b.running == 0 || b.running < mostReads && time.Since(b.latest) >= slowRead {
 		b.running, b.latest = b.running+1, time.Now()
 		go r.serveShared(b, fetch)
 	}
-	b.mu.Unlock()
+	return b.next
+}
+
+func (read *headRead) await(ctx context.Context) error {
 	select {
 	case <-read.done:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	if read.err != nil {
-		return nil, rpc.Unavailable("can't reach the log: %v", read.err)
+		return rpc.Unavailable("can't reach the log: %v", read.err)
 	}
-	return read, nil
+	return nil
+}
+
+func (read *headRead) hasFailed() bool {
+	select {
+	case <-read.done:
+		return read.err != nil
+	default:
+		return false
+	}
+}
+
+// isFar reports whether reads succeed, but are all slow.
+func (b *sharedRead) isFar() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.slowStreak >= farAfter
+}
+
+// countAnew makes isFar false for the next farAfter reads.
+func (b *sharedRead) countAnew() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.slowStreak = 0
+}
+
+// end lets a read's callers go on.
+func (b *sharedRead) end(read *headRead) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.slowStreak++
+	if read.err != nil || time.Since(read.began) < slowRead {
+		b.slowStreak = 0
+	}
+	close(read.done)
 }
 
 // take returns the read that callers wait for. If there is none, its caller no longer counts as running.
@@ -127,7 +177,7 @@ func (r *replica) serveShared(b *sharedRead, fetch readPosition) {
 			read.err = fmt.Errorf("its head is %d, and this catalog has read %d: %w", read.head.Epoch, applied.Epoch, log.ErrForked)
 			r.fail(read.err)
 		}
-		close(read.done)
+		b.end(read)
 	}
 }
 

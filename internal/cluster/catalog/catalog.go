@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -141,9 +142,12 @@ type replica struct {
 	fail  context.CancelCauseFunc
 
 	barrier barrier
-	queue   queue
-	room    room
-	tables  tableRoom
+	// provisionalReads holds, by id, the reads of the witnesses that provisional answers have named.
+	provisionalReads *lru.Cache[uint64, *headRead]
+
+	queue  queue
+	room   room
+	tables tableRoom
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.
@@ -212,6 +216,7 @@ func (s *Server) runReplica(running context.Context) error {
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst), checks: checks{byID: map[string]*check{}},
+		provisionalReads: newProvisionalReads(),
 	}
 	r.archiver = archiver.New(r.Log, r.Store, r.name)
 	var loops sync.WaitGroup

@@ -63,6 +63,8 @@ type cluster struct {
 	unreadable sync.Map
 	// storeDelay is how long it takes over each of their reads, writes and listings of the archive.
 	storeDelay atomic.Int64
+	// witnessDelay is how long the answer to a member's read of the witnesses takes.
+	witnessDelay atomic.Int64
 	// listingTime is how long it takes over each of their full listings.
 	listingTime atomic.Int64
 	// stampsAreNow makes it give the present as every stamp.
@@ -90,6 +92,7 @@ type member struct {
 	// Each delays what passes: from the client, to the log, and back from the log.
 	fromClient, toLog, fromLog gate
 	heads, calls               atomic.Int64
+	lastAppended               atomic.Uint64
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// nextStampHangs leaves its next look at a stamp unanswered.
@@ -357,8 +360,11 @@ func (l link) Head(ctx context.Context) (log.Position, error) {
 
 func (l link) Seen(ctx context.Context) (log.Position, error) {
 	l.heads.Add(1)
+	defer time.Sleep(time.Duration(l.witnessDelay.Load()))
 	return through(ctx, l, func() (log.Position, error) { return l.Log.Seen(ctx) })
 }
+
+func (l link) LastAppended() uint64 { return l.lastAppended.Load() }
 
 func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
 	return through(ctx, l, func() (log.Entry, error) {
@@ -368,6 +374,7 @@ func (l link) Append(ctx context.Context, after log.Position, payload, anchor []
 		entry, err := l.Log.Append(ctx, after, payload, anchor)
 		if batch := (&wire.Batch{}); err == nil && batch.UnmarshalVT(payload) == nil {
 			l.visible.Store(max(l.visible.Load(), batch.Visible))
+			l.lastAppended.Store(entry.Epoch)
 		}
 		return entry, err
 	})

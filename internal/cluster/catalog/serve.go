@@ -5,14 +5,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -54,34 +52,6 @@ func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f 
 		}
 		return r.catchUp(ctx)
 	}, f)
-}
-
-// Begin implements wire.CatalogServer.
-func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.BeginResponse, err error) {
-	var q *query.Query
-	if req.Query != "" {
-		if q, err = query.Parse(req.Query); err != nil {
-			return nil, err
-		}
-	}
-	var name string
-	var unconfirmed error
-	resp, err := readAfter(s, func(r *replica) error {
-		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
-		name, unconfirmed = r.name, r.checkConfirmed(req.Credentials)
-		return r.catchUp(ctx)
-	}, func(v *state.View) (*wire.BeginResponse, error) {
-		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
-		return v.Begin(req, q, time.Now())
-	})
-	// A push needs no shard to be up, and its token can read nothing.
-	if unconfirmed != nil && len(resp.GetPushOwners()) == 0 {
-		return nil, unconfirmed
-	}
-	if err == nil {
-		resp.FromLeader = resp.Leader == name
-	}
-	return resp, err
 }
 
 // Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.

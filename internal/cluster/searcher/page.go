@@ -55,6 +55,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
+	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == ""
 	need := needOfPage(req)
 	p.memory = need.Memory
 	p.job, err = s.enterAt(p.driver, req.Snapshot, begin, need)
@@ -69,7 +70,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	p.frontier = newFrontier(req.Limit, p.shards, cursor.After)
 	p.giveUp(p.gaps.missing)
-	if err := p.gather(); err != nil {
+	if err := p.gatherConfirmed(); err != nil {
 		return nil, err
 	}
 	unpin := s.pinSnapshot(ctx, p.begin.View.ContentEpoch, pinAnswerAfter, req.Cursor != "" || req.Snapshot != "")

@@ -78,6 +78,8 @@ type job struct {
 	caller *wire.Credentials
 	query  *query.Query
 	begin  *wire.BeginResponse
+	// confirmation is nil unless begin is provisional.
+	confirmation *confirmation
 	// shards lists those in scope that have answered every round so far.
 	shards []uint32
 	gaps   gaps
@@ -109,13 +111,21 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 		return nil, err
 	}
 	d.catalogTook = time.Since(asked)
-	begin.View.User = admit.CallerOf(req.Credentials).ID()
-	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
+	j := s.newJob(d, req.Credentials, q, begin)
+	if begin.Provisional != nil {
+		j.confirmation = s.beginConfirming(d, req, begin.Provisional)
+	}
+	return j, nil
+}
+
+func (s *Searcher) newJob(d *driver, who *wire.Credentials, q *query.Query, begin *wire.BeginResponse) *job {
+	begin.View.User = admit.CallerOf(who).ID()
+	j := &job{Searcher: s, caller: who, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
 	j.gaps.missing = roaring.New()
 	if !begin.Scoped {
 		j.shards = begin.Cluster.Serving().List()
 	}
-	return j, nil
+	return j
 }
 
 // catalogContext bounds one call to the catalog, for an answer that is due at a time, if at any.
@@ -138,7 +148,10 @@ func (j *job) lose(shards *roaring.Bitmap) {
 // scan makes a round trip of a search or an export.
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
 	req.View = d.stepView(j.begin.View)
-	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
+	found, missing, err := roundTrip(d, in, req.Shards, j.searchShards, req)
+	if !j.holds() {
+		return found, nil, errUnconfirmed
+	}
 	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
 	return found, missing, err

@@ -92,12 +92,15 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	damaged := c.damaged.Load()
 	req = &wire.BeginRequest{
 		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, NewQuery: req.NewQuery, RankedAt: req.RankedAt,
-		KnownDamaged: damaged.GetHash(),
+		KnownDamaged: damaged.GetHash(), TakesProvisional: req.TakesProvisional, Confirm: req.Confirm,
 	}
 	req.Known, req.KnownHash = c.names.known()
 	begin, err := readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
+	}
+	if begin.Confirms {
+		return begin, nil
 	}
 	if outdated := release.CheckCluster(begin.Format); outdated != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.Unavailable("this gateway is stopping"), outdated)
