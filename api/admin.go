@@ -56,6 +56,9 @@ type Status struct {
 	Version string      `json:"version"`
 	Shards  ShardStatus `json:"shards"`
 	Repos   int64       `json:"repos"`
+	// Refs counts the branches and tags beside the default branches, and RefFiles their files.
+	Refs     int64 `json:"refs,omitzero"`
+	RefFiles int64 `json:"ref_files,omitzero"`
 	// Blobs and ContentBytes count the stored contents, and IndexBytes is all that is stored for them.
 	// Until a merge they include dead content, and a second copy of what two pushes brought at once.
 	Blobs         int64       `json:"blobs"`

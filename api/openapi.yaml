@@ -187,7 +187,7 @@ paths:
 
   /api/v1/repos/{name}:
     parameters:
-      - {name: name, in: path, required: true, description: "An owner and one or more further parts. The slashes may be percent-encoded or not.", schema: {type: string}}
+      - {name: name, in: path, required: true, description: "An owner and one or more further parts. GET and DELETE also take the long name of a branch or tag. The slashes may be percent-encoded or not.", schema: {type: string}}
     get:
       operationId: getRepo
       summary: A repository's settings and commits
@@ -220,8 +220,8 @@ paths:
       responses: *changed
     delete:
       operationId: deleteRepo
-      summary: Delete a repository
-      security: [{admin: []}]
+      summary: Delete a repository, or a branch or tag
+      security: [{admin: []}, {push: []}]
       parameters:
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/If-None-Match"
@@ -230,6 +230,19 @@ paths:
         "200":
           description: It holds for every request that begins afterwards.
           content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/refs:
+    get:
+      operationId: listRefs
+      summary: A repository's indexed branches and tags
+      parameters:
+        - $ref: "#/components/parameters/repo"
+        - $ref: "#/components/parameters/snapshot"
+      responses:
+        "200":
+          description: All of them, branches first, in byte order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RefList"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/former-names:
@@ -991,6 +1004,22 @@ components:
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         version: {$ref: "#/components/schemas/Version"}
+    RefList:
+      type: object
+      required: [branch, refs]
+      properties:
+        branch: {type: string, description: "The default branch's name, or empty if no push has given it."}
+        refs: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+    Ref:
+      type: object
+      required: [name, ref, acknowledged_commit, indexed_commit, lag_seconds]
+      properties:
+        name: {type: string, description: "The long name, such as acme/api:refs/tags/v1."}
+        ref: {type: string}
+        acknowledged_commit: {type: string}
+        indexed_commit: {type: string}
+        lag_seconds: {type: number}
+        damaged: {type: boolean}
     Change:
       type: object
       required: [version]
@@ -1185,6 +1214,8 @@ components:
         shards: {$ref: "#/components/schemas/ShardStatus"}
         zones: {type: array, items: {$ref: "#/components/schemas/Zone"}, description: Absent if no shard process has one.}
         repos: {type: integer}
+        refs: {type: integer, description: Branches and tags beside the default branches.}
+        ref_files: {type: integer, description: Their files.}
         blobs:
           type: integer
           description: Stored contents. Until a merge this includes dead ones, and a second copy of what two pushes brought at once.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 const (
@@ -65,6 +66,10 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("space", "no machine has room to rebuild "+english.Plural(s.Shards.WithoutRoom, "shard", "")+"; add machines or disk")
 	}
 	table.row("repositories", humanize.Comma(s.Repos))
+	if s.Refs > 0 {
+		table.row("branches and tags", fmt.Sprintf("%s, with %s files of at most %s",
+			humanize.Comma(s.Refs), humanize.Comma(s.RefFiles), humanize.Comma(int64(limits.ClusterRefFiles(s.Shards.Total)))))
+	}
 	content := fmt.Sprintf("%s in %s distinct files", humanize.Bytes(uint64(s.ContentBytes)), humanize.Comma(s.Blobs))
 	if s.Shards.Merging > 0 {
 		content = "about " + content + ", until shards have merged"

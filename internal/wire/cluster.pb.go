@@ -1249,9 +1249,11 @@ func (x *DescribeResponse) GetLeader() string {
 type GetRepoRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// A repository's, or the long name of a ref.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Zero means the visible epoch.
 	Snapshot      uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	WithRefs      bool   `protobuf:"varint,4,opt,name=with_refs,json=withRefs,proto3" json:"with_refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1309,13 @@ func (x *GetRepoRequest) GetSnapshot() uint64 {
 	return 0
 }
 
+func (x *GetRepoRequest) GetWithRefs() bool {
+	if x != nil {
+		return x.WithRefs
+	}
+	return false
+}
+
 type GetRepoResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1331,8 +1340,15 @@ type GetRepoResponse struct {
 	// It has lost data, and no accepted push will make up for that.
 	NeedsFullPush bool `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
 	// For the admin, with needs_full_push: the bundles that may have content which shards lack. Only object and salt are set.
-	KeptBundles   []*BundleRef `protobuf:"bytes,140,rep,name=kept_bundles,json=keptBundles,proto3" json:"kept_bundles,omitempty"`
-	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	KeptBundles []*BundleRef `protobuf:"bytes,140,rep,name=kept_bundles,json=keptBundles,proto3" json:"kept_bundles,omitempty"`
+	// For a long name, even if there is no such ref: its repository, if the caller can read that. repo has its settings.
+	Parent *Repo `protobuf:"bytes,50,opt,name=parent,proto3" json:"parent,omitempty"`
+	// With parent, for the admin: the totals of its refs, and Meta.ref_files.
+	RefTotals   *RefTotals `protobuf:"bytes,51,opt,name=ref_totals,json=refTotals,proto3" json:"ref_totals,omitempty"`
+	AllRefFiles uint64     `protobuf:"varint,52,opt,name=all_ref_files,json=allRefFiles,proto3" json:"all_ref_files,omitempty"`
+	// If with_refs: the rows of the repository's refs by name, with watermarks as in repo.
+	Refs          *ListReposResponse `protobuf:"bytes,53,opt,name=refs,proto3" json:"refs,omitempty"`
+	StoreMarker   *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1474,34 @@ func (x *GetRepoResponse) GetKeptBundles() []*BundleRef {
 	return nil
 }
 
+func (x *GetRepoResponse) GetParent() *Repo {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *GetRepoResponse) GetRefTotals() *RefTotals {
+	if x != nil {
+		return x.RefTotals
+	}
+	return nil
+}
+
+func (x *GetRepoResponse) GetAllRefFiles() uint64 {
+	if x != nil {
+		return x.AllRefFiles
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetRefs() *ListReposResponse {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
 func (x *GetRepoResponse) GetStoreMarker() *StoreMarker {
 	if x != nil {
 		return x.StoreMarker
@@ -1469,9 +1513,11 @@ func (x *GetRepoResponse) GetStoreMarker() *StoreMarker {
 type ListReposRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If it is 0, the rows are the current ones, with the watermarks of the visible epoch.
-	Snapshot      uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	After         uint32 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Snapshot uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	After    uint32 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit    uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Otherwise refs follow the last repository, which whatever looks after stored data needs.
+	WithoutRefs   bool `protobuf:"varint,4,opt,name=without_refs,json=withoutRefs,proto3" json:"without_refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1571,13 @@ func (x *ListReposRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListReposRequest) GetWithoutRefs() bool {
+	if x != nil {
+		return x.WithoutRefs
+	}
+	return false
 }
 
 type ListReposResponse struct {
@@ -2543,7 +2596,9 @@ type AwaitPushRequest struct {
 	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
 	PushNumber uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
 	// If set, the push must also reach these shards.
-	Shards        *PushShards `protobuf:"bytes,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards *PushShards `protobuf:"bytes,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	// An epoch by which the push had been accepted. A ref's needs it.
+	Accepted      uint64 `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2597,6 +2652,13 @@ func (x *AwaitPushRequest) GetShards() *PushShards {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *AwaitPushRequest) GetAccepted() uint64 {
+	if x != nil {
+		return x.Accepted
+	}
+	return 0
 }
 
 type PushShards struct {
@@ -4172,8 +4234,11 @@ type ClusterStatus struct {
 	// Shards that lack a replica which no process can take.
 	WithoutRoom uint32 `protobuf:"varint,62,opt,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
 	// Over half of the machines are down, so nothing is rebuilt.
-	Outage        bool          `protobuf:"varint,63,opt,name=outage,proto3" json:"outage,omitempty"`
-	Repos         uint64        `protobuf:"varint,10,opt,name=repos,proto3" json:"repos,omitempty"`
+	Outage bool   `protobuf:"varint,63,opt,name=outage,proto3" json:"outage,omitempty"`
+	Repos  uint64 `protobuf:"varint,10,opt,name=repos,proto3" json:"repos,omitempty"`
+	// As in Meta.
+	Refs          uint64        `protobuf:"varint,80,opt,name=refs,proto3" json:"refs,omitempty"`
+	RefFiles      uint64        `protobuf:"varint,81,opt,name=ref_files,json=refFiles,proto3" json:"ref_files,omitempty"`
 	Blobs         uint64        `protobuf:"varint,11,opt,name=blobs,proto3" json:"blobs,omitempty"`
 	ContentBytes  uint64        `protobuf:"varint,12,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	IndexBytes    uint64        `protobuf:"varint,13,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
@@ -4315,6 +4380,20 @@ func (x *ClusterStatus) GetOutage() bool {
 func (x *ClusterStatus) GetRepos() uint64 {
 	if x != nil {
 		return x.Repos
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRefs() uint64 {
+	if x != nil {
+		return x.Refs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRefFiles() uint64 {
+	if x != nil {
+		return x.RefFiles
 	}
 	return 0
 }
@@ -4972,11 +5051,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10DescribeResponse\x12$\n" +
 	"\x05repos\x18\x01 \x03(\v2\x0e.spur.RepoNameR\x05repos\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\"u\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\"\x92\x01\n" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xf8\x03\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\x9d\x05\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -4992,12 +5072,19 @@ const file_cluster_proto_rawDesc = "" +
 	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
-	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerJ\x04\bP\x10Q\"Z\n" +
+	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x12\"\n" +
+	"\x06parent\x182 \x01(\v2\n" +
+	".spur.RepoR\x06parent\x12.\n" +
+	"\n" +
+	"ref_totals\x183 \x01(\v2\x0f.spur.RefTotalsR\trefTotals\x12\"\n" +
+	"\rall_ref_files\x184 \x01(\x04R\vallRefFiles\x12+\n" +
+	"\x04refs\x185 \x01(\v2\x17.spur.ListReposResponseR\x04refs\x124\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x93\x03\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fwithout_refs\x18\x04 \x01(\bR\vwithoutRefs\"\x93\x03\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
@@ -5081,12 +5168,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"P\n" +
 	"\x12ListTokensResponse\x12&\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.spur.AddTokenR\x06tokens\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"q\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x8d\x01\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
 	"pushNumber\x12(\n" +
-	"\x06shards\x18\x03 \x01(\v2\x10.spur.PushShardsR\x06shards\"M\n" +
+	"\x06shards\x18\x03 \x01(\v2\x10.spur.PushShardsR\x06shards\x12\x1a\n" +
+	"\baccepted\x18\x04 \x01(\x04R\baccepted\"M\n" +
 	"\n" +
 	"PushShards\x12\x1d\n" +
 	"\atouched\x18\x01 \x01(\fH\x00R\atouched\x88\x01\x01\x12\x14\n" +
@@ -5232,7 +5320,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xde\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8f\n" +
+	"\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -5248,7 +5337,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\fwithout_room\x18> \x01(\rR\vwithoutRoom\x12\x16\n" +
 	"\x06outage\x18? \x01(\bR\x06outage\x12\x14\n" +
 	"\x05repos\x18\n" +
-	" \x01(\x04R\x05repos\x12\x14\n" +
+	" \x01(\x04R\x05repos\x12\x12\n" +
+	"\x04refs\x18P \x01(\x04R\x04refs\x12\x1b\n" +
+	"\tref_files\x18Q \x01(\x04R\brefFiles\x12\x14\n" +
 	"\x05blobs\x18\v \x01(\x04R\x05blobs\x12#\n" +
 	"\rcontent_bytes\x18\f \x01(\x04R\fcontentBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\r \x01(\x04R\n" +
@@ -5458,24 +5549,25 @@ var file_cluster_proto_goTypes = []any{
 	(*View)(nil),                    // 75: spur.View
 	(*Repo)(nil),                    // 76: spur.Repo
 	(*BundleRef)(nil),               // 77: spur.BundleRef
-	(*StoreMarker)(nil),             // 78: spur.StoreMarker
-	(*Sync)(nil),                    // 79: spur.Sync
-	(*Permissions)(nil),             // 80: spur.Permissions
-	(*SetTeam)(nil),                 // 81: spur.SetTeam
-	(*FormerName)(nil),              // 82: spur.FormerName
-	(*AddToken)(nil),                // 83: spur.AddToken
-	(*Node)(nil),                    // 84: spur.Node
-	(*Placement)(nil),               // 85: spur.Placement
-	(*LostPush)(nil),                // 86: spur.LostPush
-	(*Checkpoint)(nil),              // 87: spur.Checkpoint
-	(*Renewal)(nil),                 // 88: spur.Renewal
-	(*CheckpointFile)(nil),          // 89: spur.CheckpointFile
-	(*Update)(nil),                  // 90: spur.Update
-	(*Release)(nil),                 // 91: spur.Release
-	(*Command)(nil),                 // 92: spur.Command
-	(*Run)(nil),                     // 93: spur.Run
-	(*Result)(nil),                  // 94: spur.Result
-	(*Commit)(nil),                  // 95: spur.Commit
+	(*RefTotals)(nil),               // 78: spur.RefTotals
+	(*StoreMarker)(nil),             // 79: spur.StoreMarker
+	(*Sync)(nil),                    // 80: spur.Sync
+	(*Permissions)(nil),             // 81: spur.Permissions
+	(*SetTeam)(nil),                 // 82: spur.SetTeam
+	(*FormerName)(nil),              // 83: spur.FormerName
+	(*AddToken)(nil),                // 84: spur.AddToken
+	(*Node)(nil),                    // 85: spur.Node
+	(*Placement)(nil),               // 86: spur.Placement
+	(*LostPush)(nil),                // 87: spur.LostPush
+	(*Checkpoint)(nil),              // 88: spur.Checkpoint
+	(*Renewal)(nil),                 // 89: spur.Renewal
+	(*CheckpointFile)(nil),          // 90: spur.CheckpointFile
+	(*Update)(nil),                  // 91: spur.Update
+	(*Release)(nil),                 // 92: spur.Release
+	(*Command)(nil),                 // 93: spur.Command
+	(*Run)(nil),                     // 94: spur.Run
+	(*Result)(nil),                  // 95: spur.Result
+	(*Commit)(nil),                  // 96: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
@@ -5494,130 +5586,133 @@ var file_cluster_proto_depIdxs = []int32{
 	76,  // 13: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	22,  // 14: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
 	77,  // 15: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	78,  // 16: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	76,  // 17: spur.ListReposResponse.repos:type_name -> spur.Repo
-	66,  // 18: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	67,  // 19: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	4,   // 20: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	76,  // 21: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	68,  // 22: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	69,  // 23: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	79,  // 24: spur.SyncStatus.sync:type_name -> spur.Sync
-	11,  // 25: spur.MirrorStatus.stale:type_name -> spur.Lag
-	23,  // 26: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	25,  // 27: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	80,  // 28: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	23,  // 29: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	81,  // 30: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	82,  // 31: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	83,  // 32: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	37,  // 33: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	74,  // 34: spur.Map.cluster:type_name -> spur.Cluster
-	84,  // 35: spur.Map.nodes:type_name -> spur.Node
-	85,  // 36: spur.Map.placements:type_name -> spur.Placement
-	86,  // 37: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	87,  // 38: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	88,  // 39: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	78,  // 40: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	89,  // 41: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	87,  // 42: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	88,  // 43: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	49,  // 44: spur.AccessPage.history:type_name -> spur.PastWord
-	90,  // 45: spur.Updates.list:type_name -> spur.Update
-	54,  // 46: spur.Reports.list:type_name -> spur.NodeReport
-	91,  // 47: spur.Reports.release:type_name -> spur.Release
-	84,  // 48: spur.NodeReport.node:type_name -> spur.Node
-	55,  // 49: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	70,  // 50: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	86,  // 51: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	74,  // 52: spur.Assignment.cluster:type_name -> spur.Cluster
-	77,  // 53: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	71,  // 54: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	74,  // 55: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	11,  // 56: spur.ClusterStatus.lag:type_name -> spur.Lag
-	24,  // 57: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	65,  // 58: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 59: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	72,  // 60: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	73,  // 61: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	64,  // 62: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	91,  // 63: spur.CatalogHealth.release:type_name -> spur.Release
-	64,  // 64: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	91,  // 65: spur.EtcdMember.release:type_name -> spur.Release
-	84,  // 66: spur.NodeStatus.node:type_name -> spur.Node
-	22,  // 67: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	22,  // 68: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 69: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	91,  // 70: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 71: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	14,  // 72: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	16,  // 73: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	18,  // 74: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	20,  // 75: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	28,  // 76: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	32,  // 77: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	30,  // 78: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26,  // 79: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	34,  // 80: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 81: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	36,  // 82: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	40,  // 83: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	44,  // 84: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	47,  // 85: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	50,  // 86: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 87: spur.Catalog.Health:input_type -> spur.Empty
-	92,  // 88: spur.Catalog.Submit:input_type -> spur.Command
-	36,  // 89: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	39,  // 90: spur.Catalog.Pin:input_type -> spur.PinRequest
-	52,  // 91: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 92: spur.Catalog.Status:input_type -> spur.Empty
-	60,  // 93: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	42,  // 94: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	43,  // 95: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	46,  // 96: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 97: spur.Catalog.MoveLog:input_type -> spur.Empty
-	92,  // 98: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	39,  // 99: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 100: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	57,  // 101: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	93,  // 102: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 103: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 104: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 105: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 106: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 107: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 108: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 109: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 110: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 111: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 112: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 113: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 114: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 115: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 116: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 117: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 118: spur.Catalog.Follow:output_type -> spur.Updates
-	62,  // 119: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	94,  // 120: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 121: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 122: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 123: spur.Catalog.Report:output_type -> spur.Feeders
-	59,  // 124: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61,  // 125: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	95,  // 126: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 127: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 128: spur.Catalog.FindObject:output_type -> spur.Empty
-	63,  // 129: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	94,  // 130: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,   // 131: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 132: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	58,  // 133: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 134: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	103, // [103:135] is the sub-list for method output_type
-	71,  // [71:103] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	76,  // 16: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	78,  // 17: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	19,  // 18: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
+	79,  // 19: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	76,  // 20: spur.ListReposResponse.repos:type_name -> spur.Repo
+	66,  // 21: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	67,  // 22: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	4,   // 23: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	76,  // 24: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	68,  // 25: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	69,  // 26: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	80,  // 27: spur.SyncStatus.sync:type_name -> spur.Sync
+	11,  // 28: spur.MirrorStatus.stale:type_name -> spur.Lag
+	23,  // 29: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	25,  // 30: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	81,  // 31: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	23,  // 32: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	82,  // 33: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	83,  // 34: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	84,  // 35: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	37,  // 36: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	74,  // 37: spur.Map.cluster:type_name -> spur.Cluster
+	85,  // 38: spur.Map.nodes:type_name -> spur.Node
+	86,  // 39: spur.Map.placements:type_name -> spur.Placement
+	87,  // 40: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	88,  // 41: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	89,  // 42: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	79,  // 43: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	90,  // 44: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	88,  // 45: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	89,  // 46: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	49,  // 47: spur.AccessPage.history:type_name -> spur.PastWord
+	91,  // 48: spur.Updates.list:type_name -> spur.Update
+	54,  // 49: spur.Reports.list:type_name -> spur.NodeReport
+	92,  // 50: spur.Reports.release:type_name -> spur.Release
+	85,  // 51: spur.NodeReport.node:type_name -> spur.Node
+	55,  // 52: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	70,  // 53: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	87,  // 54: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	74,  // 55: spur.Assignment.cluster:type_name -> spur.Cluster
+	77,  // 56: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	71,  // 57: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	74,  // 58: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	11,  // 59: spur.ClusterStatus.lag:type_name -> spur.Lag
+	24,  // 60: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	65,  // 61: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 62: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	72,  // 63: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	73,  // 64: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	64,  // 65: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	92,  // 66: spur.CatalogHealth.release:type_name -> spur.Release
+	64,  // 67: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	92,  // 68: spur.EtcdMember.release:type_name -> spur.Release
+	85,  // 69: spur.NodeStatus.node:type_name -> spur.Node
+	22,  // 70: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	22,  // 71: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 72: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	92,  // 73: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 74: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	14,  // 75: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	16,  // 76: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	18,  // 77: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	20,  // 78: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	28,  // 79: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	32,  // 80: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	30,  // 81: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26,  // 82: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	34,  // 83: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 84: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	36,  // 85: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	40,  // 86: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	44,  // 87: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	47,  // 88: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	50,  // 89: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 90: spur.Catalog.Health:input_type -> spur.Empty
+	93,  // 91: spur.Catalog.Submit:input_type -> spur.Command
+	36,  // 92: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	39,  // 93: spur.Catalog.Pin:input_type -> spur.PinRequest
+	52,  // 94: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 95: spur.Catalog.Status:input_type -> spur.Empty
+	60,  // 96: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	42,  // 97: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	43,  // 98: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	46,  // 99: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 100: spur.Catalog.MoveLog:input_type -> spur.Empty
+	93,  // 101: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	39,  // 102: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 103: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	57,  // 104: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	94,  // 105: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 106: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 107: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 108: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 109: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 110: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 111: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 112: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 113: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 114: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 115: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 116: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 117: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 118: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 119: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 120: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 121: spur.Catalog.Follow:output_type -> spur.Updates
+	62,  // 122: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	95,  // 123: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 124: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 125: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 126: spur.Catalog.Report:output_type -> spur.Feeders
+	59,  // 127: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61,  // 128: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	96,  // 129: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 130: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 131: spur.Catalog.FindObject:output_type -> spur.Empty
+	63,  // 132: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	95,  // 133: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,   // 134: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 135: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	58,  // 136: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 137: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	106, // [106:138] is the sub-list for method output_type
+	74,  // [74:106] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

@@ -1544,9 +1544,9 @@ type Result struct {
 	PushNumber uint64 `protobuf:"varint,4,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
 	// It changed nothing, because of Command.unchanged_since.
 	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// For SetRepo, SetTeam and a repeat that changes the source: the new version.
+	// For SetRepo, SetTeam, a repeat that changes the source, and a take-over that deletes refs: the new version.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository.
+	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository. For SetRepo: those of refs.
 	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
 	TokensEnded uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
@@ -2921,6 +2921,9 @@ type Accept struct {
 	Repeat bool `protobuf:"varint,100,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// In format 4 only: its bundles have the content of every file that it adds. Nothing acts on it.
 	SelfContained bool `protobuf:"varint,140,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
+	// If name is the long name of a ref: its parent as read before the body, and the Repo.version of repo.
+	Parent        uint32 `protobuf:"varint,50,opt,name=parent,proto3" json:"parent,omitempty"`
+	RefVersion    uint64 `protobuf:"varint,51,opt,name=ref_version,json=refVersion,proto3" json:"ref_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3074,6 +3077,20 @@ func (x *Accept) GetSelfContained() bool {
 	return false
 }
 
+func (x *Accept) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Accept) GetRefVersion() uint64 {
+	if x != nil {
+		return x.RefVersion
+	}
+	return 0
+}
+
 // Commit is a repository's state after one push.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3087,7 +3104,11 @@ type Commit struct {
 	// The bytes by which its paths go past 256 each. Only gateways read it.
 	Overlength uint64 `protobuf:"varint,5,opt,name=overlength,proto3" json:"overlength,omitempty"`
 	// If a gateway pushed it again to heal its repository: the number of the client's push that it repeats.
-	RefillOf      uint64 `protobuf:"varint,6,opt,name=refill_of,json=refillOf,proto3" json:"refill_of,omitempty"`
+	RefillOf uint64 `protobuf:"varint,6,opt,name=refill_of,json=refillOf,proto3" json:"refill_of,omitempty"`
+	// The default branch's name, if a push has given it. An Accept without one keeps the last.
+	Branch string `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
+	// For a ref: how many files it has.
+	Files         uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3160,6 +3181,20 @@ func (x *Commit) GetOverlength() uint64 {
 func (x *Commit) GetRefillOf() uint64 {
 	if x != nil {
 		return x.RefillOf
+	}
+	return 0
+}
+
+func (x *Commit) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *Commit) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
 	}
 	return 0
 }
@@ -3369,10 +3404,12 @@ func (x *BundleRef) GetLargestSlice() uint64 {
 
 // MoveTree repoints an idle repository at a copy of its tree.
 type MoveTree struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	PushNumber    uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
-	Tree          []*Run                 `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	Tree       []*Run                 `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
+	// The Repo.version that was read. It counts only for a ref, whose id may have been reused.
+	RefVersion    uint64 `protobuf:"varint,4,opt,name=ref_version,json=refVersion,proto3" json:"ref_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3426,6 +3463,13 @@ func (x *MoveTree) GetTree() []*Run {
 		return x.Tree
 	}
 	return nil
+}
+
+func (x *MoveTree) GetRefVersion() uint64 {
+	if x != nil {
+		return x.RefVersion
+	}
+	return 0
 }
 
 // Checkpoint is a folder's files in the object store, and the log position that they hold.
@@ -4085,8 +4129,9 @@ type MarkShardRepos struct {
 	// on the shard. The result's repo is then the page's last id, or zero at the end.
 	Repos []uint32 `protobuf:"varint,2,rep,packed,name=repos,proto3" json:"repos,omitempty"`
 	After uint32   `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// If not zero, the pages end at this id.
+	// If not zero, the pages leave out repositories with higher ids, and refs that were made after that epoch.
 	Through       uint32 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	RefsMadeBy    uint64 `protobuf:"varint,5,opt,name=refs_made_by,json=refsMadeBy,proto3" json:"refs_made_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4145,6 +4190,13 @@ func (x *MarkShardRepos) GetAfter() uint32 {
 func (x *MarkShardRepos) GetThrough() uint32 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *MarkShardRepos) GetRefsMadeBy() uint64 {
+	if x != nil {
+		return x.RefsMadeBy
 	}
 	return 0
 }
@@ -4626,16 +4678,82 @@ func (x *StandIn) GetProcesses() uint32 {
 	return 0
 }
 
-// Repo is the catalog's row for a repository.
+// RefTotals is the catalog's row for a repository that has refs.
+type RefTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  uint32                 `protobuf:"varint,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	// The files of their acknowledged commits.
+	Files uint64 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	// The latest of their Repo.pushed.
+	Pushed        uint64 `protobuf:"varint,3,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefTotals) Reset() {
+	*x = RefTotals{}
+	mi := &file_log_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefTotals) ProtoMessage() {}
+
+func (x *RefTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
+func (*RefTotals) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *RefTotals) GetRefs() uint32 {
+	if x != nil {
+		return x.Refs
+	}
+	return 0
+}
+
+func (x *RefTotals) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *RefTotals) GetPushed() uint64 {
+	if x != nil {
+		return x.Pushed
+	}
+	return 0
+}
+
+// Repo is the catalog's row for a repository, or for one of its refs. A ref's has its long name and its
+// parent's web_url, and no other setting. Its version is that of the push that made it.
 type Repo struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Public   bool                   `protobuf:"varint,3,opt,name=public,proto3" json:"public,omitempty"`
-	Readers  []string               `protobuf:"bytes,4,rep,name=readers,proto3" json:"readers,omitempty"`
-	Stars    uint32                 `protobuf:"varint,5,opt,name=stars,proto3" json:"stars,omitempty"`
-	Fork     bool                   `protobuf:"varint,6,opt,name=fork,proto3" json:"fork,omitempty"`
-	Archived bool                   `protobuf:"varint,7,opt,name=archived,proto3" json:"archived,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For a ref: its repository.
+	Parent   uint32   `protobuf:"varint,15,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name     string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Public   bool     `protobuf:"varint,3,opt,name=public,proto3" json:"public,omitempty"`
+	Readers  []string `protobuf:"bytes,4,rep,name=readers,proto3" json:"readers,omitempty"`
+	Stars    uint32   `protobuf:"varint,5,opt,name=stars,proto3" json:"stars,omitempty"`
+	Fork     bool     `protobuf:"varint,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	Archived bool     `protobuf:"varint,7,opt,name=archived,proto3" json:"archived,omitempty"`
 	// Its access.Word.
 	Word         uint32  `protobuf:"fixed32,8,opt,name=word,proto3" json:"word,omitempty"`
 	Acknowledged *Commit `protobuf:"bytes,9,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
@@ -4660,7 +4778,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4790,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,12 +4803,19 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Repo) GetId() uint32 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Repo) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
 	}
 	return 0
 }
@@ -4824,7 +4949,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4961,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4974,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -4900,7 +5025,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5037,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5050,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -4964,7 +5089,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5101,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5114,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -5041,7 +5166,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5178,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5191,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5148,7 +5273,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5160,7 +5285,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5298,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5257,6 +5382,10 @@ type Meta struct {
 	LastList  uint32 `protobuf:"varint,12,opt,name=last_list,json=lastList,proto3" json:"last_list,omitempty"`
 	LastPush  uint64 `protobuf:"varint,13,opt,name=last_push,json=lastPush,proto3" json:"last_push,omitempty"`
 	Repos     uint64 `protobuf:"varint,14,opt,name=repos,proto3" json:"repos,omitempty"`
+	// The highest id that a ref has had, without its RefBit. How many refs there are, and the sum of RefTotals.files.
+	LastRef  uint32 `protobuf:"varint,80,opt,name=last_ref,json=lastRef,proto3" json:"last_ref,omitempty"`
+	Refs     uint64 `protobuf:"varint,81,opt,name=refs,proto3" json:"refs,omitempty"`
+	RefFiles uint64 `protobuf:"varint,82,opt,name=ref_files,json=refFiles,proto3" json:"ref_files,omitempty"`
 	// The newest entry that changed what a search may return.
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
@@ -5317,7 +5446,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5458,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5471,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -5439,6 +5568,27 @@ func (x *Meta) GetLastPush() uint64 {
 func (x *Meta) GetRepos() uint64 {
 	if x != nil {
 		return x.Repos
+	}
+	return 0
+}
+
+func (x *Meta) GetLastRef() uint32 {
+	if x != nil {
+		return x.LastRef
+	}
+	return 0
+}
+
+func (x *Meta) GetRefs() uint64 {
+	if x != nil {
+		return x.Refs
+	}
+	return 0
+}
+
+func (x *Meta) GetRefFiles() uint64 {
+	if x != nil {
+		return x.RefFiles
 	}
 	return 0
 }
@@ -5670,7 +5820,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5832,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5845,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -5835,7 +5985,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5847,7 +5997,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5860,7 +6010,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -5887,7 +6037,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5899,7 +6049,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5912,7 +6062,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -5941,7 +6091,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6103,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6116,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6001,7 +6151,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6163,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6176,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6081,7 +6231,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6093,7 +6243,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6106,7 +6256,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6133,7 +6283,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6145,7 +6295,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6158,7 +6308,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6180,7 +6330,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6192,7 +6342,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6205,7 +6355,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Release) GetVersion() string {
@@ -6497,7 +6647,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x88\x04\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xc1\x04\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -6518,7 +6668,10 @@ const file_log_proto_rawDesc = "" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
 	"\x06repeat\x18d \x01(\bR\x06repeat\x12&\n" +
-	"\x0eself_contained\x18\x8c\x01 \x01(\bR\rselfContained\"\xa4\x01\n" +
+	"\x0eself_contained\x18\x8c\x01 \x01(\bR\rselfContained\x12\x16\n" +
+	"\x06parent\x182 \x01(\rR\x06parent\x12\x1f\n" +
+	"\vref_version\x183 \x01(\x04R\n" +
+	"refVersion\"\xd2\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -6527,7 +6680,9 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"overlength\x18\x05 \x01(\x04R\n" +
 	"overlength\x12\x1b\n" +
-	"\trefill_of\x18\x06 \x01(\x04R\brefillOf\"\xd7\x01\n" +
+	"\trefill_of\x18\x06 \x01(\x04R\brefillOf\x12\x16\n" +
+	"\x06branch\x18\a \x01(\tR\x06branch\x12\x14\n" +
+	"\x05files\x18\b \x01(\x04R\x05files\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -6545,12 +6700,14 @@ const file_log_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\rR\x03tag\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04salt\x18\x06 \x01(\aR\x04salt\x12#\n" +
-	"\rlargest_slice\x18\a \x01(\x04R\flargestSlice\"^\n" +
+	"\rlargest_slice\x18\a \x01(\x04R\flargestSlice\"\x7f\n" +
 	"\bMoveTree\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
 	"pushNumber\x12\x1d\n" +
-	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\"\xac\x01\n" +
+	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\x12\x1f\n" +
+	"\vref_version\x18\x04 \x01(\x04R\n" +
+	"refVersion\"\xac\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -6603,12 +6760,14 @@ const file_log_proto_rawDesc = "" +
 	"\bLostPush\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x18\n" +
-	"\abundles\x18\x03 \x03(\tR\abundles\"l\n" +
+	"\abundles\x18\x03 \x03(\tR\abundles\"\x8e\x01\n" +
 	"\x0eMarkShardRepos\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\rR\athrough\"\xb3\x01\n" +
+	"\athrough\x18\x04 \x01(\rR\athrough\x12 \n" +
+	"\frefs_made_by\x18\x05 \x01(\x04R\n" +
+	"refsMadeBy\"\xb3\x01\n" +
 	"\x06Damage\x12!\n" +
 	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
 	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +
@@ -6647,9 +6806,14 @@ const file_log_proto_rawDesc = "" +
 	"\aStandIn\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1c\n" +
-	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"\xd7\x03\n" +
+	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"M\n" +
+	"\tRefTotals\x12\x12\n" +
+	"\x04refs\x18\x01 \x01(\rR\x04refs\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
+	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\xef\x03\n" +
 	"\x04Repo\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
+	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06public\x18\x03 \x01(\bR\x06public\x12\x18\n" +
 	"\areaders\x18\x04 \x03(\tR\areaders\x12\x14\n" +
@@ -6709,8 +6873,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xf7\n" +
-	"\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xc3\v\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -6727,7 +6890,10 @@ const file_log_proto_rawDesc = "" +
 	"last_owner\x18\v \x01(\rR\tlastOwner\x12\x1b\n" +
 	"\tlast_list\x18\f \x01(\rR\blastList\x12\x1b\n" +
 	"\tlast_push\x18\r \x01(\x04R\blastPush\x12\x14\n" +
-	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x1f\n" +
+	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x19\n" +
+	"\blast_ref\x18P \x01(\rR\alastRef\x12\x12\n" +
+	"\x04refs\x18Q \x01(\x04R\x04refs\x12\x1b\n" +
+	"\tref_files\x18R \x01(\x04R\brefFiles\x12\x1f\n" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12!\n" +
@@ -6821,7 +6987,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -6874,28 +7040,29 @@ var file_log_proto_goTypes = []any{
 	(*Node)(nil),             // 48: spur.Node
 	(*Placement)(nil),        // 49: spur.Placement
 	(*StandIn)(nil),          // 50: spur.StandIn
-	(*Repo)(nil),             // 51: spur.Repo
-	(*Embargo)(nil),          // 52: spur.Embargo
-	(*ReaderList)(nil),       // 53: spur.ReaderList
-	(*Hold)(nil),             // 54: spur.Hold
-	(*Push)(nil),             // 55: spur.Push
-	(*PushRow)(nil),          // 56: spur.PushRow
-	(*Meta)(nil),             // 57: spur.Meta
-	(*Update)(nil),           // 58: spur.Update
-	(*AccessChange)(nil),     // 59: spur.AccessChange
-	(*ListOwner)(nil),        // 60: spur.ListOwner
-	(*Slice)(nil),            // 61: spur.Slice
-	(*Op)(nil),               // 62: spur.Op
-	(*Blob)(nil),             // 63: spur.Blob
-	(*FinishUpgrade)(nil),    // 64: spur.FinishUpgrade
-	(*Release)(nil),          // 65: spur.Release
-	nil,                      // 66: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 67: spur.ReportSync
-	(*RetireSync)(nil),       // 68: spur.RetireSync
-	(*BeginPass)(nil),        // 69: spur.BeginPass
-	(*FinishPass)(nil),       // 70: spur.FinishPass
-	(*ResetPermissions)(nil), // 71: spur.ResetPermissions
-	(*Permissions)(nil),      // 72: spur.Permissions
+	(*RefTotals)(nil),        // 51: spur.RefTotals
+	(*Repo)(nil),             // 52: spur.Repo
+	(*Embargo)(nil),          // 53: spur.Embargo
+	(*ReaderList)(nil),       // 54: spur.ReaderList
+	(*Hold)(nil),             // 55: spur.Hold
+	(*Push)(nil),             // 56: spur.Push
+	(*PushRow)(nil),          // 57: spur.PushRow
+	(*Meta)(nil),             // 58: spur.Meta
+	(*Update)(nil),           // 59: spur.Update
+	(*AccessChange)(nil),     // 60: spur.AccessChange
+	(*ListOwner)(nil),        // 61: spur.ListOwner
+	(*Slice)(nil),            // 62: spur.Slice
+	(*Op)(nil),               // 63: spur.Op
+	(*Blob)(nil),             // 64: spur.Blob
+	(*FinishUpgrade)(nil),    // 65: spur.FinishUpgrade
+	(*Release)(nil),          // 66: spur.Release
+	nil,                      // 67: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 68: spur.ReportSync
+	(*RetireSync)(nil),       // 69: spur.RetireSync
+	(*BeginPass)(nil),        // 70: spur.BeginPass
+	(*FinishPass)(nil),       // 71: spur.FinishPass
+	(*ResetPermissions)(nil), // 72: spur.ResetPermissions
+	(*Permissions)(nil),      // 73: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -6926,12 +7093,12 @@ var file_log_proto_depIdxs = []int32{
 	43, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	39, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	38, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	67, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	68, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	64, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	69, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	70, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	71, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	68, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	69, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	65, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	70, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	71, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	72, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
 	45, // 34: spur.Command.set_shape:type_name -> spur.SetShape
 	46, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	11, // 36: spur.Command.precondition:type_name -> spur.Precondition
@@ -6939,8 +7106,8 @@ var file_log_proto_depIdxs = []int32{
 	13, // 38: spur.Command.rehearsal:type_name -> spur.Rehearsal
 	16, // 39: spur.Result.refusal:type_name -> spur.Refusal
 	15, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
-	59, // 41: spur.Result.to_rehearse:type_name -> spur.AccessChange
-	59, // 42: spur.Rehearsal.done:type_name -> spur.AccessChange
+	60, // 41: spur.Result.to_rehearse:type_name -> spur.AccessChange
+	60, // 42: spur.Rehearsal.done:type_name -> spur.AccessChange
 	19, // 43: spur.SetRepo.readers:type_name -> spur.Readers
 	18, // 44: spur.SetRepo.origin:type_name -> spur.Origin
 	18, // 45: spur.FormerName.origin:type_name -> spur.Origin
@@ -6955,24 +7122,24 @@ var file_log_proto_depIdxs = []int32{
 	34, // 54: spur.Checkpoints.list:type_name -> spur.Checkpoint
 	35, // 55: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
 	34, // 56: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	66, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	67, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
 	50, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
 	30, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
 	30, // 60: spur.Repo.indexed:type_name -> spur.Commit
 	18, // 61: spur.Repo.origin:type_name -> spur.Origin
 	32, // 62: spur.Push.bundles:type_name -> spur.BundleRef
-	55, // 63: spur.PushRow.push:type_name -> spur.Push
+	56, // 63: spur.PushRow.push:type_name -> spur.Push
 	30, // 64: spur.PushRow.commit:type_name -> spur.Commit
 	6,  // 65: spur.Meta.cluster:type_name -> spur.Cluster
-	72, // 66: spur.Meta.permissions:type_name -> spur.Permissions
+	73, // 66: spur.Meta.permissions:type_name -> spur.Permissions
 	3,  // 67: spur.Meta.earlier_generations:type_name -> spur.EpochRange
 	1,  // 68: spur.Meta.store_marker:type_name -> spur.StoreMarker
 	14, // 69: spur.Meta.put_off:type_name -> spur.PutOff
-	60, // 70: spur.Update.lists:type_name -> spur.ListOwner
-	59, // 71: spur.Update.access:type_name -> spur.AccessChange
-	55, // 72: spur.Update.accepted:type_name -> spur.Push
-	62, // 73: spur.Slice.ops:type_name -> spur.Op
-	63, // 74: spur.Slice.blobs:type_name -> spur.Blob
+	61, // 70: spur.Update.lists:type_name -> spur.ListOwner
+	60, // 71: spur.Update.access:type_name -> spur.AccessChange
+	56, // 72: spur.Update.accepted:type_name -> spur.Push
+	63, // 73: spur.Slice.ops:type_name -> spur.Op
+	64, // 74: spur.Slice.blobs:type_name -> spur.Blob
 	75, // [75:75] is the sub-list for method output_type
 	75, // [75:75] is the sub-list for method input_type
 	75, // [75:75] is the sub-list for extension type_name
@@ -7021,7 +7188,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -324,7 +324,8 @@ func (x *RefScope) GetTerms() []*RefTerm {
 
 type RefTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of the selected for which the term holds. A repo: term also holds for its id in View.names.
+	// Those of the selected, and of all default branches, for which the term holds by name.
+	// A repo: term also holds for its id in View.names.
 	Ids []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
 	// The ref: term also holds for every default branch.
 	Defaults      bool `protobuf:"varint,2,opt,name=defaults,proto3" json:"defaults,omitempty"`

@@ -176,7 +176,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	}); err != nil {
 		return nil, err
 	}
-	refusal, err := j.command(ctx, &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: &wire.MoveTree{Repo: j.repo, PushNumber: commit.Number, Tree: commit.Tree}}})
+	refusal, err := j.command(ctx, moveTree(repo, commit))
 	if refusal != nil {
 		return nil, errors.New(refusal.Message)
 	}

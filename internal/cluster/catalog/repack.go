@@ -104,11 +104,17 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	for _, repo := range p.repos {
 		group.Go(func() error {
 			// A refusal means that the repository has been pushed to, and has a new tree anyway.
-			_, err := r.command(ctx, &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: &wire.MoveTree{Repo: repo.Id, PushNumber: repo.Indexed.Number, Tree: repo.Indexed.Tree}}})
+			_, err := r.command(ctx, moveTree(repo, repo.Indexed))
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+// moveTree returns the command that gives a repository the tree which its commit now names.
+func moveTree(repo *wire.Repo, commit *wire.Commit) *wire.Command {
+	move := &wire.MoveTree{Repo: repo.Id, RefVersion: repo.Version, PushNumber: commit.Number, Tree: commit.Tree}
+	return &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: move}}
 }
 
 // copyRuns joins the pack's runs, checked, and gives each its offset in the result.

@@ -41,6 +41,7 @@ var actions = map[string]action{
 	"GET /api/v1/file":               {"read_file", true},
 	"GET /api/v1/tree":               {"list_folder", true},
 	"GET /api/v1/readable":           {"list_repos", true},
+	"GET /api/v1/refs":               {"list_refs", true},
 	"POST /api/v1/session":           {"sign_in", true},
 	"POST /api/v1/tokens":            {"create_token", true},
 	"POST /api/v1/me/tokens":         {"create_token", true},

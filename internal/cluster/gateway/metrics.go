@@ -92,6 +92,8 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_shards_target", "Shards that the cluster is to have."):             func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.Target()) },
 	gauge("spur_largest_shard_bytes", "The content of the largest shard."):         func(s *wire.ClusterStatus) float64 { return float64(s.LargestShardBytes) },
 	gauge("spur_repos", "Repositories."):                                           func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
+	gauge("spur_refs", "Branches and tags beside the default branches."):           func(s *wire.ClusterStatus) float64 { return float64(s.Refs) },
+	gauge("spur_ref_files", "The files of those branches and tags."):               func(s *wire.ClusterStatus) float64 { return float64(s.RefFiles) },
 	gauge("spur_damaged_repos", "Repositories withheld for lost data."):            func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
 	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):        func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },
 	gauge("spur_content_bytes", "Unique content."):                                 func(s *wire.ClusterStatus) float64 { return float64(s.ContentBytes) },

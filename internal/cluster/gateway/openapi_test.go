@@ -68,7 +68,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		api.SearchRequest{}, api.SearchResponse{}, api.ExportRequest{}, api.ExportFile{}, api.ExportDone{}, api.Tree{}, api.ErrorResponse{},
 		api.PushHeader{}, api.PushLine{}, api.PushResponse{}, api.BlobList{}, api.RepoSettings{}, api.RepoPatch{}, api.RepoList{}, api.Team{},
 		api.CountRequest{}, api.CountResponse{}, api.TeamState{}, api.TeamPatch{}, api.Change{},
-		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.FormerNameList{}, api.Revocation{},
+		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.FormerNameList{}, api.RefList{}, api.Revocation{},
 		api.PassRequest{}, api.Pass{}, api.Permissions{},
 		api.SyncReport{}, api.SyncName{}, api.SyncList{}, api.SignInStart{}, api.ConsentRequest{}, api.Consent{}, api.OwnTokenRequest{}, api.SignInRequest{},
 		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.Shape{}, api.WeighRequest{}, api.Weights{}, api.VerifyRequest{}, api.VerifyReport{}, api.FinishedUpgrade{},

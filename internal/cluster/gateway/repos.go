@@ -19,12 +19,11 @@ import (
 
 // readRepo returns a repository that the caller can read, with its indexed commit at p's snapshot.
 func (s *Server) readRepo(c *call, name string, p *params) (*wire.GetRepoResponse, error) {
-	return s.readRepoAs(c, c.who.Credentials(), name, p)
+	return s.readRepoAs(c, &wire.GetRepoRequest{Credentials: c.who.Credentials(), Name: name}, p)
 }
 
-func (s *Server) readRepoAs(c *call, reader *wire.Credentials, name string, p *params) (found *wire.GetRepoResponse, err error) {
-	req := &wire.GetRepoRequest{Credentials: reader, Name: name}
-	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
+func (s *Server) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found *wire.GetRepoResponse, err error) {
+	if err := cmp.Or(p.err, limits.CheckRepoOrRef(req.Name)); err != nil {
 		return nil, err
 	}
 	snapshot := p.Get("snapshot")
@@ -42,27 +41,38 @@ func (s *Server) readRepoAs(c *call, reader *wire.Credentials, name string, p *p
 	if err != nil {
 		return nil, err
 	}
+	if _, ref := api.SplitLongName(req.Name); found.Repo == nil && ref != "" {
+		return nil, state.ErrNoRef(req.Name)
+	}
 	if found.Repo == nil {
-		return nil, api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", name)
+		return nil, api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", req.Name)
 	}
 	return found, nil
 }
 
+// readerOf returns who asks about a repository, and as whom the catalog is to read it.
+// A push needs its commits and source, so a token that can push there reads it as the admin.
+func (s *Server) readerOf(c *call, name string) (who auth.Principal, reader *wire.Credentials, err error) {
+	who, err = s.auth.Confirm(c.r.Context(), c.who)
+	if err != nil {
+		return who, nil, err
+	}
+	if who.Role != auth.Pusher {
+		return who, who.Credentials(), nil
+	}
+	if err := ingest.Owners(who.PushOwners).Check(name); err != nil {
+		return who, nil, err
+	}
+	return who, &wire.Credentials{Admin: true}, nil
+}
+
 func (s *Server) getRepo(c *call) error {
 	name := c.r.PathValue("name")
-	who, err := s.auth.Confirm(c.r.Context(), c.who)
+	who, reader, err := s.readerOf(c, name)
 	if err != nil {
 		return err
 	}
-	reader := who.Credentials()
-	// A push needs the repository's commit and source, so a token that can push there reads it as the admin.
-	if who.Role == auth.Pusher {
-		if err := ingest.Owners(who.PushOwners).Check(name); err != nil {
-			return err
-		}
-		reader = &wire.Credentials{Admin: true}
-	}
-	found, err := s.readRepoAs(c, reader, name, c.params())
+	found, err := s.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name}, c.params())
 	if err != nil {
 		return err
 	}
@@ -80,7 +90,7 @@ func (s *Server) getRepo(c *call) error {
 
 func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	repo := api.Repo{
-		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived,
+		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived, Branch: row.Acknowledged.GetBranch(),
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl),
 	}
 	if caller.Admin {
@@ -121,7 +131,7 @@ func (s *Server) listRepos(c *call) error {
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	page, err := s.cfg.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: uint32(after), Limit: uint32(limit)})
+	page, err := s.cfg.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: uint32(after), Limit: uint32(limit), WithoutRefs: true})
 	if err != nil {
 		return err
 	}
@@ -166,7 +176,7 @@ func (s *Server) patchRepo(c *call) error {
 
 func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) error {
 	name := c.r.PathValue("name")
-	if err := cmp.Or(limits.CheckRepoName(name), c.pushOwners().Check(name)); err != nil {
+	if err := cmp.Or(checkPlainName(name, "Change the repository's settings, which hold for all its refs."), c.pushOwners().Check(name)); err != nil {
 		return err
 	}
 	set, err := encodeSettings(patch)
@@ -217,7 +227,11 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 func (s *Server) deleteRepo(c *call) error {
 	name, p := c.r.PathValue("name"), c.params()
 	deletion := &wire.DeleteRepo{Name: name, Forget: p.flag("forget")}
-	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
+	// A token that can push could empty a ref anyway.
+	if _, ref := api.SplitLongName(name); c.who.Role == auth.Pusher && ref == "" {
+		return state.ErrPushOnly()
+	}
+	if err := cmp.Or(p.err, limits.CheckRepoOrRef(name), c.pushOwners().Check(name)); err != nil {
 		return err
 	}
 	required, err := c.precondition()

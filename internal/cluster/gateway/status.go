@@ -53,6 +53,7 @@ func (s *Server) status(c *call) error {
 		Version: release.Version(),
 		Shards:  shardsOf(now, time.Now()),
 		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
+		Refs: int64(now.Refs), RefFiles: int64(now.RefFiles),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Stale: api.Stale(searcher.Lag(now.Mirrors.GetStale())), Syncs: describeSyncs(now.Mirrors.GetTroubled()),

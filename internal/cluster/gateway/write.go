@@ -98,7 +98,7 @@ func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool
 		if ctx.Err() != nil {
 			return true
 		}
-		_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: push.Repo, PushNumber: push.PushNumber})
+		_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: push.Repo, PushNumber: push.PushNumber, Accepted: result.Epoch})
 		pending = pending || err != nil && !api.HasCode(err, api.CodeNotFound)
 	}
 	return pending

@@ -47,7 +47,7 @@ func parseHeader(line []byte) (*api.PushHeader, error) {
 	if header.Files > limits.PushFiles {
 		return nil, api.Errorf(api.CodeTooLarge, splitHint, "a push may have at most %d files", limits.PushFiles)
 	}
-	if err := limits.CheckRepoName(header.Repo); err != nil {
+	if err := checkTarget(header); err != nil {
 		return nil, err
 	}
 	return header, limits.CheckName(`"commit"`, header.Commit)

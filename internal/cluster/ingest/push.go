@@ -59,6 +59,8 @@ type push struct {
 	occupied roaring.Bitmap
 	// adds and removes count operations.
 	adds, removes int
+	// present counts the lines so far that aren't deletions.
+	present uint64
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
 	sameBlobs int
 
@@ -92,8 +94,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		}
 		p.settings = settings
 	}
-	accept := p.newAccept()
-	if refusal := cmp.Or(state.CheckCreates(before.Repo, accept), state.CheckSource(before.Repo, accept)); refusal != nil {
+	if refusal := p.checkEarly(); refusal != nil {
 		return nil, refusal
 	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
@@ -111,6 +112,9 @@ func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
 		Source: p.header.Source, TakeOver: p.header.TakeOver, Guess: p.header.Guess, Settings: p.settings,
+	}
+	if parent := p.before.Parent; parent != nil {
+		accept.Parent, accept.RefVersion = parent.Id, p.before.Repo.GetVersion()
 	}
 	if origin := p.header.Origin; origin != nil {
 		accept.Source, accept.Origin = origin.Place, state.EncodeOrigin(*origin)
@@ -142,15 +146,14 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	accept := p.newAccept()
 	if p.repeat {
 		if err := p.checkRepeat(commit.Digest); err != nil {
 			return nil, err
 		}
 		// It is logged, so that no write that was abandoned before it can land after it.
-		accept.Repeat, accept.Commit = true, &wire.Commit{Id: p.last.Id, Digest: p.last.Digest}
-		return p.submit(ctx, accept)
+		return p.submit(ctx, p.repeated())
 	}
+	accept := p.newAccept()
 	if p.sender.refills {
 		commit.Digest = p.last.Digest // The client's own push may yet be repeated.
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
@@ -189,7 +192,7 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 		err = errWithdrawn
 	}
 	// A repeat names no shards, and so waits for all of the repository's.
-	return &wire.AwaitPushRequest{Repo: result.GetRepo(), PushNumber: result.GetPushNumber(), Shards: &wire.PushShards{Touched: accept.Shards}}, err
+	return &wire.AwaitPushRequest{Repo: result.GetRepo(), PushNumber: result.GetPushNumber(), Accepted: result.GetEpoch(), Shards: &wire.PushShards{Touched: accept.Shards}}, err
 }
 
 func (p *push) confirm(context.Context) error {
@@ -241,10 +244,11 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	}
 	p.references.known, p.old.fingerprints = nil, nil // What follows has better use for their memory.
 
-	commit := &wire.Commit{Id: p.header.Commit, Tree: p.last.GetTree()}
+	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree()}
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
+	commit.Files = p.refFiles()
 	var overlengthBefore uint64
 	if !p.header.Full {
 		overlengthBefore = p.last.GetOverlength()
@@ -356,6 +360,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		if f.Deleted {
 			continue
 		}
+		p.present++
 		if err := p.paths.add(f); err != nil {
 			return err
 		}
@@ -373,6 +378,9 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 	}
 	if p.changes.Size() > limits.PushPathBytes {
 		return api.Errorf(api.CodeTooLarge, splitHint, "the push's paths take over %d MiB when packed", limits.PushPathBytes>>20)
+	}
+	if refusal := p.checkRefRoom(p.present); refusal != nil {
+		return refusal
 	}
 	if len(p.references.missing) >= api.MaxBlobList {
 		return p.references.refusal()

@@ -76,11 +76,12 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 	reads.SetLimit(treesAtOnce)
 	for _, repo := range list.Repos {
 		// The log has all the files of a repository that is newer than the checkpoint, or that a push will heal.
-		if r.from.LastRepo != 0 && repo.Id > r.from.LastRepo {
-			return last, false, reads.Wait()
+		if r.from.LastRepo != 0 && repo.Id > r.from.LastRepo && !wire.IsRef(repo.Id) {
+			return wire.RefBit, true, reads.Wait() // Refs follow all repositories.
 		}
 		last = repo.Id
-		if !slices.Contains(list.Damaged, repo.Id) && state.ShardsOf(repo).In(r.live).Contains(r.number) {
+		isInLog := state.IsRefMadeAfter(repo, r.from.Epoch) || slices.Contains(list.Damaged, repo.Id)
+		if !isInLog && state.ShardsOf(repo).In(r.live).Contains(r.number) {
 			reads.Go(func() error { return r.readTree(ctx, repo, list.Epoch) })
 		}
 	}

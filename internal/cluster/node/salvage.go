@@ -124,7 +124,7 @@ func (h *host) markSome(ctx context.Context, repos []uint32) error {
 func (h *host) markAll(ctx context.Context, c *wire.Checkpoint) error {
 	slog.Error("a shard has lost all its checkpoints", "shard", h.number)
 	for after := uint32(0); ; {
-		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after, Through: c.LastRepo})
+		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after, Through: c.LastRepo, RefsMadeBy: c.Epoch})
 		if err != nil || result.Repo == 0 {
 			return err
 		}

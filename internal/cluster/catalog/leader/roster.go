@@ -215,6 +215,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Cluster: meta.Cluster, Leader: meta.Leader, LeaderVersion: release.Version(), Head: meta.Epoch, Visible: meta.Visible,
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
+		Refs: meta.Refs, RefFiles: meta.RefFiles,
 	}
 	status.Mirrors = v.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -58,6 +59,9 @@ func (w *world) prepare(name string, want files) *wire.Command {
 	before := w.repo(name)
 	had := w.tree(before.Repo.GetAcknowledged())
 	accept := &wire.Accept{Name: name, Repo: before.Repo.GetId(), PushNumber: before.Repo.GetAcknowledged().GetNumber()}
+	if before.Parent != nil {
+		accept.Parent, accept.RefVersion = before.Parent.Id, before.Repo.GetVersion()
+	}
 	var ops []op
 	touched := roaring.New()
 	for _, path := range slices.Sorted(maps.Keys(had)) {
@@ -161,9 +165,9 @@ func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missin
 	return commits, missing
 }
 
-// scopeOf returns the shards that a search of one repository asks.
+// scopeOf returns the shards that a search of one repository or ref asks.
 func (w *world) scopeOf(name string, snapshot uint64) []uint32 {
-	parsed, err := query.Parse("repo:" + name)
+	parsed, err := query.Parse("repo:" + strings.Replace(name, ":", " ref:", 1))
 	require.NoError(w.t, err)
 	return read(w, func(v *state.View) []uint32 {
 		begun, err := v.Begin(&wire.BeginRequest{Credentials: admin, Snapshot: snapshot}, parsed, w.now)

@@ -41,6 +41,8 @@ func TestSchedules(t *testing.T) {
 type schedule struct {
 	*world
 	rng *rand.Rand
+	// names are those that it writes to.
+	names []string
 	// steps is how many it plays, and blobs how many different ones its pushes have.
 	steps, blobs int
 	// held are commands that a paused sender has yet to send, or will send again.
@@ -49,7 +51,20 @@ type schedule struct {
 	snapshots []snapshot
 	old       map[*node]map[uint32]*replica
 	// shown is the newest push of each repository that a first page has shown.
-	shown map[uint32]uint64
+	shown map[incarnation]uint64
+}
+
+// incarnation tells the refs that have had one id apart.
+type incarnation struct {
+	id      uint32
+	version uint64
+}
+
+func incarnationOf(repo *wire.Repo) incarnation {
+	if repo.GetParent() == 0 {
+		return incarnation{id: repo.GetId()}
+	}
+	return incarnation{repo.Id, repo.Version}
 }
 
 type snapshot struct {
@@ -59,8 +74,8 @@ type snapshot struct {
 
 func newSchedule(t *testing.T, seed uint64) *schedule {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	return &schedule{world: newWorld(t, 2+rng.IntN(3), 1+rng.Uint32N(2)), rng: rng, steps: 120, blobs: 6,
-		old: map[*node]map[uint32]*replica{}, shown: map[uint32]uint64{}}
+	return &schedule{world: newWorld(t, 2+rng.IntN(3), 1+rng.Uint32N(2)), rng: rng, names: names, steps: 120, blobs: 6,
+		old: map[*node]map[uint32]*replica{}, shown: map[incarnation]uint64{}}
 }
 
 func pick[T any](s *schedule, from []T) T { return from[s.rng.IntN(len(from))] }
@@ -97,12 +112,12 @@ func (s *schedule) request() {
 		for range s.rng.IntN(4) {
 			want[pick(s, []string{"x", "y", "z"})] = s.rng.IntN(s.blobs)
 		}
-		cmd = s.prepare(pick(s, names), want)
+		cmd = s.prepare(pick(s, s.names), want)
 	case n < 14:
 		live := s.meta().Cluster.Live().List()
 		cmd = pick(s, s.nodes).checkpoint(live[s.rng.Uint32N(uint32(len(live)))])
 	case n < 15:
-		cmd = deleteRepo(pick(s, names))
+		cmd = deleteRepo(pick(s, s.names))
 	case n < 16:
 		cmd = setReaders(pick(s, names), fmt.Sprint("user:", s.rng.IntN(2)))
 	case len(s.held) > 0:
@@ -157,11 +172,11 @@ func (s *schedule) fault() {
 func (s *schedule) look() {
 	s.search(0)
 	lag := read(s.world, func(v *state.View) *wire.Lag { return v.Lag(s.now) })
-	for _, name := range names {
+	for _, name := range s.names {
 		repo := s.repo(name).Repo
-		require.GreaterOrEqual(s.t, repo.GetIndexed().GetNumber(), s.shown[repo.GetId()], "a watermark went back")
-		s.shown[repo.GetId()] = repo.GetIndexed().GetNumber()
-		if next := s.accepted(repo.GetId(), repo.GetIndexed().GetNumber()+1); next != nil && s.now.Sub(s.timeOf(next.Epoch)) > 10*time.Second {
+		require.GreaterOrEqual(s.t, repo.GetIndexed().GetNumber(), s.shown[incarnationOf(repo)], "a watermark went back")
+		s.shown[incarnationOf(repo)] = repo.GetIndexed().GetNumber()
+		if next := s.accepted(repo, repo.GetIndexed().GetNumber()+1); next != nil && s.now.Sub(s.timeOf(next.Epoch)) > 10*time.Second {
 			require.True(s.t, slices.ContainsFunc(lag.Behind, func(b *wire.Behind) bool { return b.Repo == name }), "the lag of %s is unreported", name)
 		}
 	}
@@ -180,9 +195,9 @@ func (s *schedule) timeOf(epoch uint64) time.Time {
 }
 
 // accepted returns the result that acknowledged a repository's push of this number, if there is one.
-func (s *schedule) accepted(repo uint32, number uint64) *wire.Result {
+func (s *schedule) accepted(repo *wire.Repo, number uint64) *wire.Result {
 	for _, cmd := range s.sent {
-		if r := s.results[string(cmd.Id)]; r.GetRepo() == repo && r.GetPushNumber() == number {
+		if r := s.results[string(cmd.Id)]; r.GetRepo() == repo.GetId() && r.GetPushNumber() == number && !state.IsRefMadeAfter(repo, r.Epoch) {
 			return r
 		}
 	}
@@ -199,7 +214,7 @@ func (s *schedule) finish() {
 	commits, missing := s.search(0)
 	require.Zero(s.t, missing)
 	for name, commit := range commits {
-		require.Nil(s.t, s.accepted(s.repo(name).Repo.Id, commit.GetNumber()+1), "an acknowledged push to %s was lost", name)
+		require.Nil(s.t, s.accepted(s.repo(name).Repo, commit.GetNumber()+1), "an acknowledged push to %s was lost", name)
 		s.send(deleteRepo(name))
 	}
 	for _, p := range read(s.world, (*state.View).Map).Placements {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/spur-search/spur/api"
@@ -68,6 +69,11 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if req.NewQuery && s.namesHaveMoved() {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")
 	}
+	if q.HasRefs() {
+		if err := s.chooseRefs(); err != nil {
+			return nil, err
+		}
+	}
 	view.Damaged, resp.Damaged, resp.DamagedRepos = s.damaged()
 	view.DamagedSince, err = s.damagedSince(req.RankedAt)
 	if err != nil {
@@ -79,11 +85,23 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	for _, term := range s.terms {
 		view.Names = append(view.Names, term.id)
 	}
-	if shards := s.shards(q.Root); shards != nil {
+	s.addSelection(resp)
+	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
+	return resp, nil
+}
+
+// addSelection says what the query's names select, and which shards have that.
+func (s *scope) addSelection(resp *wire.BeginResponse) {
+	var shards *roaring.Bitmap
+	if c := s.choice; c != nil {
+		resp.View.Refs, resp.RefsUs = c.encode(), uint64(c.work.Microseconds())
+		resp.Named, shards = c.named(), c.shards()
+	} else {
+		resp.Named, shards = s.named(), s.shards(s.query.Root)
+	}
+	if shards != nil {
 		resp.Scoped, resp.Shards = true, shards.ToArray()
 	}
-	resp.Named, resp.Absent, resp.Lag, resp.Stale = s.named(), s.absent(), s.lag(at), s.stale(at)
-	return resp, nil
 }
 
 func encodeCaller(r access.Reader) *wire.Caller {

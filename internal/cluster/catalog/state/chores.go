@@ -22,6 +22,7 @@ const (
 	choreList
 	choreGiveUpDraft // sweep a roster away, if it is still a draft and has had no later part
 	choreReleaseKept // let go of the bundles that shards went on without, if no repository has been damaged since
+	choreFreeRef     // have a deleted ref's id reused, once no row names it
 )
 
 // choreTables are the tables of chores, one for each horizon.
@@ -103,6 +104,8 @@ func (t *txn) doChore(kind byte, target key, horizon uint64) {
 		t.forgetDamage(target, horizon)
 	case choreReleaseKept:
 		t.releaseKept()
+	case choreFreeRef:
+		t.freeRef(readID(target))
 	}
 }
 

@@ -192,7 +192,7 @@ func (s *scope) damagedSince(head uint64) ([]byte, error) {
 
 // ranks reports whether a repository's files count for the order of the search's results.
 func (s *scope) ranks(repo uint32) bool {
-	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && (!s.hasNames || s.namesAllow(repo, s.ownerOf(repo)))
+	return s.then.CanRead(s.table.Word(repo, s.content)) && !s.withholds(repo) && s.isInScope(repo)
 }
 
 // mayHaveChanged reports whether shards may lack some of a damaged repository as it was at the snapshot. They don't if all that it lost was published later.
@@ -238,6 +238,9 @@ func (s *scope) onlyNamed() *roaring.Bitmap {
 		return nil
 	}
 	named := roaring.New()
+	if s.choice != nil {
+		named = roaring.Or(s.choice.selected, s.choice.newer)
+	}
 	for i, term := range s.terms {
 		named.AddMany(term.repos)
 		if s.query.Terms[i].Kind == query.Repo {
@@ -325,8 +328,15 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 	}
 	var repos []uint32
 	seen := 0
-	for k, stamped := range t.between(repoKey(c.After).end(), repoKey(cmp.Or(c.Through, t.meta.LastRepo)).end()) {
-		if repo := t.decodeRepo(t.rows.version(k, stamped, now)); repo != nil && t.mayHold(c.Shard, repo) {
+	from, to := repoKey(c.After).end(), repoKey(cmp.Or(c.Through, t.meta.LastRepo)).end()
+	if wire.IsRef(c.After) {
+		to = in(tableRepo).end()
+	} else if t.meta.Refs > 0 {
+		result.Repo = wire.RefBit // Their pages follow the last of repositories.
+	}
+	for k, stamped := range t.between(from, to) {
+		repo := t.decodeRepo(t.rows.version(k, stamped, now))
+		if repo != nil && t.mayHold(c.Shard, repo) && !IsRefMadeAfter(repo, cmp.Or(c.RefsMadeBy, now)) {
 			repos = append(repos, repo.Id)
 		}
 		seen++

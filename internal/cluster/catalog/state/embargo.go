@@ -79,10 +79,16 @@ func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	})
 }
 
-// beginEmbargo is called before a change that adds readers.
-func (t *txn) beginEmbargo(repo *wire.Repo, sameTeamsFrom uint64) {
-	if hasReplacedCommit(repo) {
-		t.embargoFor([]awaiting{{repo.Id, repo.Acknowledged.Number, repo.Word}}, sameTeamsFrom)
+// beginEmbargoes is called before a change that adds readers.
+func (t *txn) beginEmbargoes(repos []*wire.Repo, sameTeamsFrom uint64) {
+	var pushes []awaiting
+	for _, repo := range repos {
+		if hasReplacedCommit(repo) {
+			pushes = append(pushes, awaiting{repo.Id, repo.Acknowledged.Number, repo.Word})
+		}
+	}
+	if len(pushes) > 0 {
+		t.embargoFor(pushes, sameTeamsFrom)
 	}
 }
 
@@ -130,7 +136,7 @@ func (t *txn) holdBack(team string, joining []string, teamsChanged func(user str
 		}
 		t.embargoFor(pushes, min(changed+1, t.meta.Epoch))
 	}
-	result.Awaited = t.awaitedBy(team)
+	result.Awaited = t.awaitedIn(t.readBy(team))
 }
 
 // readBy returns a test of whether a team could read a private repository before this entry. It reads no row for each.
@@ -151,9 +157,9 @@ func (t *txn) pendingFor(team string) (pushes []awaiting) {
 	return pushes
 }
 
-// awaitedBy returns the pushes that the last of a team's new members may wait for.
-func (t *txn) awaitedBy(team string) (pushes []*wire.AwaitedPush) {
-	reads, last := t.readBy(team), map[uint32]uint64{}
+// awaitedIn returns the pushes that the last of some repositories' new readers may wait for.
+func (t *txn) awaitedIn(reads func(repo uint32) bool) (pushes []*wire.AwaitedPush) {
+	last := map[uint32]uint64{}
 	for _, e := range t.embargoes.running {
 		if reads(e.Repo) {
 			last[e.Repo] = max(last[e.Repo], e.PushNumber)
@@ -193,7 +199,11 @@ func openingReaders(repo uint32) []string { return []string{fmt.Sprint("opening:
 // finishOpening gives a repository its public Word, once it has no embargo left.
 func (t *txn) finishOpening(repo *wire.Repo) {
 	if access.Word(repo.Word).IsOpening() && t.awaitedPush(repo.Id) == 0 {
-		t.setWord(repo, t.wordOf(repo))
+		settings := repo
+		if repo.Parent != 0 {
+			settings = t.briefRepo(repo.Parent, now)
+		}
+		t.setWord(repo, t.publicWord(settings, repo.Id))
 		t.putRepo(repo)
 	}
 }
@@ -207,7 +217,7 @@ func (s *scope) withOpening() (access.Reader, []*wire.OpeningRepo) {
 		word := s.table.Word(e.Repo, s.content)
 		if word.IsOpening() && !s.withholds(e.Repo) && !lists.Contains(word.List()) {
 			lists.Add(word.List())
-			opening = append(opening, &wire.OpeningRepo{Id: e.Repo, Stars: s.briefRepo(e.Repo, s.content).GetStars()})
+			opening = append(opening, &wire.OpeningRepo{Id: e.Repo, Stars: s.starsOf(e.Repo, s.content)})
 		}
 	}
 	if lists.IsEmpty() {

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"math"
-
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -40,7 +38,10 @@ func (t *txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 	return owner == 0, !public && !listed
 }
 
-func (t *txn) lacksRepoID() bool { return t.meta.LastRepo == math.MaxUint32 }
+func (t *txn) lacksRepoID() bool { return t.meta.LastRepo >= wire.RefBit-1 }
+
+// lacksRefID leaves out the highest id, which is noName.
+func (t *txn) lacksRefID() bool { return t.meta.LastRef == wire.RefBit-2 && t.noneFree(tableFreeRef) }
 
 func (t *txn) lacksOwnerID() bool {
 	return t.meta.LastOwner >= access.MaxOwner && t.noneFree(tableFreeOwner)

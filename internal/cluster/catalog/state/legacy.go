@@ -213,7 +213,7 @@ func (l legacy) listOlderRepos() {
 			return
 		}
 		l.meta.AudiencesThrough = readID(k[1:])
-		l.moveAudience(l.meta.AudiencesThrough, 0, access.Word(readID(value)))
+		l.moveAudience(&wire.Repo{Id: l.meta.AudiencesThrough}, 0, access.Word(readID(value)))
 		listed++
 	}
 	l.meta.AudiencesFrom = l.meta.Epoch

@@ -44,7 +44,7 @@ func (l legacy) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wi
 			sameTeamsFrom = l.meta.Epoch
 		}
 		if addsReaders(repo, c) {
-			l.beginEmbargo(repo, sameTeamsFrom)
+			l.beginEmbargoes([]*wire.Repo{repo}, sameTeamsFrom)
 		}
 		repo.Version = l.version()
 		result.Version, result.Repo, result.PushNumber = repo.Version, repo.Id, l.awaitedPush(repo.Id)

@@ -153,7 +153,8 @@ func (t *txn) releaseTree(repo uint32, tree []*wire.Run) {
 
 func (t *txn) moveTree(c *wire.MoveTree) *api.Error {
 	repo := t.Repo(c.Repo, now)
-	if repo.GetIndexed() == nil || repo.Indexed.Number != c.PushNumber || repo.Acknowledged.Number != c.PushNumber {
+	isAnother := wire.IsRef(c.Repo) && repo.GetVersion() != c.RefVersion
+	if isAnother || repo.GetIndexed() == nil || repo.Indexed.Number != c.PushNumber || repo.Acknowledged.Number != c.PushNumber {
 		return api.Errorf(api.CodeBaseMismatch, "Copy its new tree.", "the repository has moved on")
 	}
 	if !t.treeUsable(c.Tree) {

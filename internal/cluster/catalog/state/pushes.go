@@ -160,6 +160,11 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	if t.repoID(c.Name) != repo.GetId() {
 		return errChangedMeanwhile(c.Name)
 	}
+	if _, ref := api.SplitLongName(c.Name); ref != "" {
+		if err := t.admitToRef(repo, c); err != nil {
+			return err
+		}
+	}
 	last := repo.GetAcknowledged()
 	if c.Repeat || repo.GetId() != c.Repo || !followsLast(c, last) {
 		if isAcknowledged(repo, c.Commit) {
@@ -170,9 +175,13 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 			return errChangedMeanwhile(c.Name)
 		}
 	}
+	refsBefore := t.meta.Refs
 	row, err := t.acknowledge(repo, c)
 	if err != nil {
 		return err
+	}
+	if t.meta.Refs < refsBefore {
+		result.Version = repo.Version // So the answer waits until searches no longer see those refs.
 	}
 	t.acceptWhileDamaged(row.Push, c.Replaces)
 	t.queuePush(row, last, result)
@@ -190,9 +199,7 @@ func (v *View) repoToPush(c *wire.Accept) *wire.Repo {
 // acknowledge makes a push the last commit of a repository, which it creates if that is nil. It returns the push's row, or why it is refused.
 func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.Error) {
 	last := repo.GetAcknowledged()
-	settings := &wire.SetRepo{Name: c.Name}
-	proto.Merge(settings, c.Settings)
-	if err := cmp.Or(CheckCreates(repo, c), CheckSource(repo, c), t.checkDependencies(c, last), t.checkRoom(repo, settings)); err != nil {
+	if err := cmp.Or(CheckCreates(repo, c), CheckSource(repo, c), t.checkDependencies(c, last)); err != nil {
 		return nil, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -200,13 +207,15 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	if err != nil || !t.meta.Cluster.Slicing().HasHadAll(touched) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
-	if repo == nil {
-		repo = t.create(c.Name)
-		assignSettings(repo, settings) // Nothing of it is searchable yet, so no search has to see this soon.
-		t.setWord(repo, t.wordOf(repo))
+	repo, refusal := t.makeRoom(repo, c)
+	if refusal != nil {
+		return nil, refusal
 	}
-	repo.Pushed = t.meta.Epoch
-	unlinkOldSource(repo, c)
+	t.notePush(repo, t.meta.Epoch)
+	if !movesSource(repo, c) {
+		c.Commit.Branch = cmp.Or(c.Commit.Branch, last.GetBranch())
+	}
+	t.dropOldSource(repo, c)
 	if last == nil && repo.Version == 0 || changesSource(repo, c) {
 		takeSource(repo, c)
 		repo.Version = t.version()
@@ -222,6 +231,24 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
 	return row, nil
+}
+
+// makeRoom returns the repository or ref that a push is for, which it creates if that is nil, or the limit that refuses the push.
+func (t *txn) makeRoom(repo *wire.Repo, c *wire.Accept) (*wire.Repo, *api.Error) {
+	if c.Parent != 0 {
+		return t.refToPush(repo, c)
+	}
+	settings := &wire.SetRepo{Name: c.Name}
+	proto.Merge(settings, c.Settings)
+	if err := t.checkRoom(repo, settings); err != nil {
+		return nil, err
+	}
+	if repo == nil {
+		repo = t.create(c.Name)
+		assignSettings(repo, settings) // Nothing of it is searchable yet, so no search has to see this soon.
+		t.setWord(repo, t.wordOf(repo))
+	}
+	return repo, nil
 }
 
 // CheckCreates refuses a push that has settings, unless its repository is nil. Going on would show its files to other readers than it names.
@@ -259,7 +286,8 @@ func errChangedMeanwhile(name string) *api.Error {
 // isAcknowledged reports whether a commit is a repository's last. repo may be nil.
 func isAcknowledged(repo *wire.Repo, commit *wire.Commit) bool {
 	last := repo.GetAcknowledged()
-	return last != nil && last.Id == commit.Id && bytes.Equal(last.Digest, commit.Digest)
+	sameBranch := commit.Branch == "" || commit.Branch == last.GetBranch()
+	return last != nil && sameBranch && last.Id == commit.Id && bytes.Equal(last.Digest, commit.Digest)
 }
 
 // acceptRepeat takes a push of the last acknowledged commit. It may change the source, and nothing else that a caller sees.
@@ -268,7 +296,7 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 		return err
 	}
 	if changesSource(repo, c) {
-		unlinkOldSource(repo, c)
+		t.dropOldSource(repo, c)
 		takeSource(repo, c)
 		repo.Version = t.version()
 		result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
@@ -279,7 +307,7 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 	if askedAt != 0 {
 		stamp = askedAt + 1
 	}
-	repo.Pushed = max(repo.Pushed, stamp)
+	t.notePush(repo, stamp)
 	t.putRepo(repo)
 	result.Repo, result.PushNumber = repo.Id, repo.Acknowledged.Number
 	return nil
@@ -311,6 +339,7 @@ func (t *txn) publish(seq uint64) {
 		return // The leader will publish it in the next entry.
 	}
 	t.releaseTree(repo.Id, unshared(push.PushRow, push.Commit.Tree, repo.Indexed.GetTree()))
+	t.renameDefault(repo, push.Commit)
 	repo.Indexed = push.Commit
 	t.putRepo(repo)
 	t.settle(push)

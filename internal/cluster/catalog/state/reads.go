@@ -30,10 +30,22 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
 	resp.Hash, resp.HeadHash = v.Hash(epoch), shortHash(v.meta)
 	resp.PushRate, resp.StoreMarker = float32(v.pushRate), v.meta.StoreMarker
-	repo := v.repoNamed(req.Name)
 	s := v.newScope(who, epoch, v.meta.Epoch)
+	if parent, ref := api.SplitLongName(req.Name); ref != "" {
+		s.addParent(parent, resp)
+		if resp.Parent == nil {
+			return resp, nil
+		}
+	}
+	repo := v.repoNamed(req.Name)
 	if repo == nil || !s.mayKnow(repo.Id) {
 		return resp, nil
+	}
+	if resp.Parent != nil {
+		repo = WithSettings(repo, resp.Parent)
+	}
+	if req.WithRefs {
+		resp.Refs = s.listRefs(repo.Id, at)
 	}
 	resp.Repo = repo
 	resp.Damaged, resp.NeedsFullPush = v.Damaged(repo.Id, epoch), v.needsFullPush(repo.Id)
@@ -41,7 +53,8 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		resp.KeptBundles = v.keptBundles(repo.Id)
 	}
 	resp.LagSeconds = s.setWatermarks([]*wire.Repo{repo}, at)[repo.Id]
-	resp.Mirrored = v.mirrors.describe([]*wire.Repo{repo}, at)[repo.Id]
+	synced := cmp.Or(resp.Parent, repo)
+	resp.Mirrored = v.mirrors.describe([]*wire.Repo{synced}, at)[synced.Id]
 	return resp, nil
 }
 
@@ -87,6 +100,9 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 	resp := &wire.ListReposResponse{Epoch: epoch}
 	size := 0
 	for k, stamped := range v.between(repoKey(req.After).end(), in(tableRepo).end()) {
+		if req.WithoutRefs && wire.IsRef(readID(k[1:])) {
+			break
+		}
 		if repo := v.decodeRepo(v.version(k, stamped, cmp.Or(req.Snapshot, now))); repo != nil {
 			resp.Repos = append(resp.Repos, repo)
 			size += repo.SizeVT()
@@ -107,6 +123,9 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 // Searchable reports whether every search from now on sees a push. That is an
 // error once searches see that its repository is deleted, or once that is damaged with no full push on the way.
 func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
+	if v.meta.Epoch < req.Accepted {
+		return false, nil // Its id may yet be free, or an earlier ref's.
+	}
 	if v.needsFullPush(req.Repo) {
 		return false, api.Errorf(api.CodeBaseMismatch, "Send a full push.", "the repository has lost data")
 	}
@@ -118,7 +137,8 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {
 		return true, nil
 	}
-	if req.Repo <= v.meta.LastRepo && v.table.Word(req.Repo, now) == 0 && v.table.Word(req.Repo, v.meta.Visible) == 0 {
+	wasMade := wire.IsRef(req.Repo) || req.Repo <= v.meta.LastRepo
+	if wasMade && v.table.Word(req.Repo, now) == 0 && v.table.Word(req.Repo, v.meta.Visible) == 0 {
 		return false, api.Errorf(api.CodeNotFound, "Push it again to create it anew.", "the repository was deleted")
 	}
 	return false, nil

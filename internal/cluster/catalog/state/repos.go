@@ -61,7 +61,7 @@ func (v *View) decodeBrief(value []byte) *wire.Repo {
 	return v.decodeRepo(brief)
 }
 
-func (v *View) repoID(name string) uint32        { return readID(v.at(nameKey(name), now)) }
+func (v *View) repoID(name string) uint32        { return readID(v.at(v.keyOfName(name), now)) }
 func (v *View) repoNamed(name string) *wire.Repo { return v.Repo(v.repoID(name), now) }
 
 func (v *View) ownerID(owner string) uint32 {
@@ -89,13 +89,14 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	if err != nil {
 		return err
 	}
+	refs := t.refs(repo.Id)
 	if addsReaders(repo, c) {
-		t.beginEmbargo(repo, t.meta.Epoch) // At another epoch the same list may have stood for other people.
+		t.beginEmbargoes(append(refs, repo), t.meta.Epoch) // At another epoch the same list may have stood for other people.
 	}
 	repo.Version = t.version()
 	result.Version, result.Repo = repo.Version, repo.Id
 	if awaitsPushes(repo, c) {
-		result.PushNumber = t.awaitedPush(repo.Id)
+		result.PushNumber, result.Awaited = t.awaitedPush(repo.Id), t.awaitedAmong(refs)
 	}
 	// Clearing the source drops its links too, or the next one would keep them.
 	if c.UnlinkOldSource && c.Source != nil && *c.Source == "" && repo.Source != "" {
@@ -104,6 +105,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	t.changeSettings(repo, c)
 	t.setWord(repo, t.wordOf(repo))
 	t.putRepo(repo)
+	t.passOn(repo, refs)
 	return nil
 }
 
@@ -174,30 +176,45 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 	if err := checkPrecondition(required, c.Name, true, repo.Version); err != nil {
 		return err
 	}
+	if repo.Parent != 0 {
+		t.deleteRefs(t.briefRepo(repo.Parent, now), repo)
+		return nil
+	}
+	t.deleteRefs(repo, t.refs(repo.Id)...)
 	t.dropEarlierDeletions(repo)
 	if !c.Forget {
 		t.keepFormerName(repo, true)
 	}
-	t.dropPending(repo)
-	t.endDamage(repo.Id)
 	t.leaveSync(repo.Id)
-	t.releaseTree(repo.Id, repo.Indexed.GetTree())
-	t.setWord(repo, 0)
-	t.setVersion(nameKey(repo.Name), nil)
-	t.setRepoRow(repo.Id, nil)
+	t.erase(repo, nameKey(repo.Name))
 	t.meta.Repos--
 	return nil
 }
 
+// erase ends a repository or a ref, whose name is at a key.
+func (t *txn) erase(repo *wire.Repo, name key) {
+	t.dropPending(repo)
+	t.endDamage(repo.Id)
+	t.releaseTree(repo.Id, repo.Indexed.GetTree())
+	t.setWord(repo, 0)
+	t.setVersion(name, nil)
+	t.setRepoRow(repo.Id, nil)
+}
+
 // wordOf works out a repository's Word, taking a use of its reader list.
 func (t *txn) wordOf(repo *wire.Repo) access.Word {
+	if repo.Public {
+		return t.publicWord(repo, repo.Id)
+	}
+	return access.Private(t.useList(t.useOwner(repo), repo.Readers)).With(repo.Fork, repo.Archived)
+}
+
+// publicWord is wordOf for a public repository, or with another id for one of its refs.
+func (t *txn) publicWord(repo *wire.Repo, id uint32) access.Word {
 	owner := t.useOwner(repo)
 	word := access.Public(owner, repo.Stars)
-	switch {
-	case !repo.Public:
-		word = access.Private(t.useList(owner, repo.Readers))
-	case t.awaitedPush(repo.Id) != 0 && !t.lacksListID():
-		word = access.Opening(t.useList(owner, openingReaders(repo.Id)))
+	if t.awaitedPush(id) != 0 && !t.lacksListID() {
+		word = access.Opening(t.useList(owner, openingReaders(id)))
 	}
 	return word.With(repo.Fork, repo.Archived)
 }
@@ -239,12 +256,14 @@ func (t *txn) letGoOfList(word access.Word) {
 // setWord gives a repository a Word, and lets go of its old one's reader list.
 func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 	old := access.Word(repo.Word)
-	t.letGoOfList(old)
+	if repo.Parent == 0 || old.IsOpening() { // See wordOfRef.
+		t.letGoOfList(old)
+	}
 	if word == old {
 		return
 	}
 	repo.Word = uint32(word)
-	t.moveAudience(repo.Id, old, word)
+	t.moveAudience(repo, old, word)
 	k := in(tableWord).id(repo.Id)
 	if word == 0 {
 		t.delete(k)

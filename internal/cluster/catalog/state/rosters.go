@@ -112,7 +112,7 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 		t.embargoFor(t.pendingFor(c.Name), t.meta.Epoch)
 	}
 	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
-		result.Awaited = t.awaitedBy(c.Name)
+		result.Awaited = t.awaitedIn(t.readBy(c.Name))
 	}
 	t.endRoster(rosterOf(c.Name, row))
 	t.put(rosterKey(draftMark+id), &wire.Roster{Team: c.Name, From: t.meta.Epoch})
@@ -155,7 +155,10 @@ func (t *txn) sweepRosters() {
 	}
 }
 
-// MembersMoved returns at most how many members a command will add to rosters or take out.
+// membersPerRef is how many members take as long to fold as a change of one ref.
+const membersPerRef = 4
+
+// MembersMoved returns at most how many members a command will add to rosters or take out, or as much work on refs.
 func (v *View) MembersMoved(cmd *wire.Command) int {
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetTeam:
@@ -167,5 +170,5 @@ func (v *View) MembersMoved(cmd *wire.Command) int {
 	case *wire.Command_DraftTeam:
 		return len(kind.DraftTeam.Members) + len(kind.DraftTeam.Remove)
 	}
-	return 0
+	return membersPerRef * v.refsChangedBy(cmd)
 }

@@ -17,6 +17,10 @@ const (
 	tableRepo       = 'r' // versioned
 	tableName       = 'n' // versioned
 	tableAudience   = 'a' // versioned
+	tableRef        = 'X' // versioned
+	tableBranch     = 'Z' // versioned
+	tableRefTotals  = '+'
+	tableFreeRef    = '-'
 	tableHistory    = 'h'
 	tableFormerName = 'f'
 	tableMembership = 'M' // versioned

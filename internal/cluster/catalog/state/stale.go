@@ -87,7 +87,7 @@ func (c *staleCount) addMirror(m *mirror, special []uint32) {
 		if groupsAreStale && c.selectsGroupOf(c.mirrors.members[repo]) {
 			c.repos--
 		}
-		if checked, _ := m.lastCheck(repo); isStale(m.report, checked, c.at) && c.concerns(repo) {
+		if checked, _ := m.lastCheck(repo); isStale(m.report, checked, c.at) && c.mayKnow(repo) && c.allowsRepo(repo) {
 			c.repos++
 			c.worst.add(behind{repo: repo, age: c.age(m, checked)})
 		}

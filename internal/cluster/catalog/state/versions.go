@@ -53,9 +53,10 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 	case *wire.Command_SetRepo:
 		c := kind.SetRepo
 		renamedOnto := c.NewName != nil && t.nameChanged(*c.NewName, since)
-		return renamedOnto || t.writtenAfter(c.Name, since, t.couldUndoPush(c))
+		countPushes := t.couldUndoPush(c)
+		return renamedOnto || t.writtenAfter(c.Name, since, countPushes) || countPushes && t.refPushedAfter(c.Name, since)
 	case *wire.Command_DeleteRepo:
-		return t.writtenAfter(kind.DeleteRepo.Name, since, true)
+		return t.writtenAfter(kind.DeleteRepo.Name, since, true) || t.refPushedAfter(kind.DeleteRepo.Name, since)
 	case *wire.Command_SetTeam:
 		return epochOf(t.teamRow(kind.SetTeam.Name).GetVersion()) > since
 	case *wire.Command_ChangeTeam:
@@ -64,16 +65,26 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
 		c := kind.Accept
-		return t.wouldChange(c) && t.writtenAfter(c.Name, since, true)
+		wouldDeleteRef := c.TakeOver && t.refPushedAfter(c.Name, since) && movesSource(t.repoNamed(c.Name), c)
+		return t.wouldChange(c) && (wouldDeleteRef || t.writtenAfter(c.Name, since, true))
 	}
 	return false
 }
 
 // writtenAfter is the one check of order for a repository's name. Every write that is answered
 // with 200 or 404 leaves its stamp on the name, on the settings' version, or on Repo.Pushed.
+// A ref's name and settings are also its parent's. Pushes to its parent and its siblings don't concern it.
 func (t *txn) writtenAfter(name string, since uint64, countPushes bool) bool {
+	if parent, ref := api.SplitLongName(name); ref != "" && t.writtenAfter(parent, since, false) {
+		return true
+	}
 	repo := t.repoNamed(name)
 	return t.nameChanged(name, since) || epochOf(repo.GetVersion()) > since || countPushes && repo.GetPushed() > since
+}
+
+// refPushedAfter reports whether any ref of a repository was pushed to after an epoch.
+func (t *txn) refPushedAfter(name string, since uint64) bool {
+	return t.refTotals(t.repoID(name)).Pushed > since
 }
 
 // couldUndoPush reports whether a change could show a later push to readers who were never meant
@@ -99,17 +110,20 @@ func (t *txn) wouldChange(c *wire.Accept) bool {
 
 // refuseAbsent answers a write to a name that no repository has. It stamps the name, so that no earlier write creates it afterwards.
 func (t *txn) refuseAbsent(name string) *api.Error {
-	t.setVersion(nameKey(name), nil)
+	t.setVersion(t.keyOfName(name), nil)
 	return errAbsent(name)
 }
 
 func errAbsent(name string) *api.Error {
+	if _, ref := api.SplitLongName(name); ref != "" {
+		return ErrNoRef(name)
+	}
 	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
 }
 
 // nameChanged reports whether a name may have been given, freed or found absent after an epoch.
 func (t *txn) nameChanged(name string, since uint64) bool {
-	stamped, ok := t.bytes(nameKey(name))
+	stamped, ok := t.bytes(t.keyOfName(name))
 	if !ok {
 		return since < t.meta.SnapshotHorizon // The row of a freed name goes at the horizon.
 	}

@@ -1,0 +1,14 @@
+package cost
+
+import "time"
+
+// What the catalog does to resolve ref: terms. journal/refs-in-the-catalog.md has the calibration.
+const (
+	// CatalogSeek is finding one row or range, and CatalogStep going on to the next row.
+	CatalogSeek = 2 * time.Microsecond
+	CatalogStep = 150 * time.Nanosecond
+	// WildcardByte is the most that one wildcard of a glob takes for each byte of a name.
+	WildcardByte = 8 * time.Nanosecond
+	// MostRefsWork is as much as the catalog does for one query. It covers a million repositories, or 100,000 reader lists.
+	MostRefsWork = 250 * time.Millisecond
+)

@@ -1,0 +1,255 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// refChoice works out what a query with ref: terms selects. Shards know neither the names nor the
+// parents of refs, so it tells them, for each ref: and repo: term, the ids for which that holds.
+//
+// It first finds the repositories to choose from: see findParents. Then it tries the query's names on each one's default
+// branch and refs. Like all names, they mean what they did at the snapshot, and what the caller could read then is
+// selected even if they can't now, since it still ranks the files that it shares.
+//
+// All its work is on what the caller can read. It is counted, and the query is refused once it is too much.
+type refChoice struct {
+	*scope
+	// selected and byTerm are for wire.RefScope.
+	selected *roaring.Bitmap
+	byTerm   []roaring.Bitmap
+	// newer has those that a later snapshot would select. They count only for the reports of lag and damage.
+	newer *roaring.Bitmap
+	// ofNamed has those of both whose repositories the query names.
+	ofNamed []uint32
+	// found says, for each term, that it holds for something in either.
+	found []bool
+	// holds is consider's scratch space.
+	holds []query.Tri
+	// wantedBranches holds the verdicts of wantsBranch.
+	wantedBranches map[string]bool
+
+	// wildcards counts those of all ref: terms, and inScope the refs met so far.
+	wildcards, inScope int
+	work               time.Duration
+}
+
+// candidate is a ref or a default branch.
+type candidate struct {
+	id, parent, owner uint32
+	// ref is its name in full. A default branch has none if no push has named it, or if a ref has that name.
+	ref     string
+	isNewer bool
+}
+
+// chooseRefs is called after resolve.
+func (s *scope) chooseRefs() error {
+	terms := len(s.terms)
+	c := &refChoice{
+		scope: s, selected: roaring.New(), newer: roaring.New(), wantedBranches: map[string]bool{},
+		byTerm: make([]roaring.Bitmap, terms), found: make([]bool, terms), holds: make([]query.Tri, terms),
+	}
+	for _, term := range s.query.Terms {
+		if term.Kind == query.Ref {
+			c.wildcards += term.Refs.Wildcards()
+		}
+	}
+	for parent := range roaring.Values(c.findParents()) {
+		if c.isTooMuch() {
+			break
+		}
+		c.considerRepo(parent)
+	}
+	if c.isTooMuch() {
+		return api.Errorf(api.CodeTooManyRefs, "Narrow the query with repo: or org:. Without ref:, or with ref:HEAD, it searches all default branches.",
+			"there are too many branches and tags in scope; a query may choose from %d", api.MaxRefsInScope)
+	}
+	s.choice = c
+	return nil
+}
+
+func (c *refChoice) isTooMuch() bool {
+	return c.inScope > api.MaxRefsInScope || c.work > cost.MostRefsWork
+}
+
+// choosesByName is false for a query whose only ref: terms are ref:HEAD.
+func (c *refChoice) choosesByName() bool {
+	return slices.ContainsFunc(c.query.Terms, func(term query.Term) bool { return term.Kind == query.Ref && !term.OnlyDefaults() })
+}
+
+func (c *refChoice) considerRepo(parent uint32) {
+	owner := c.ownerOf(parent)
+	c.chargeTerms("")
+	if !c.namesAllow(parent, owner) {
+		return
+	}
+	var taken []string
+	if c.choosesByName() {
+		taken = c.considerRefs(parent, owner)
+	}
+	c.work += cost.CatalogSeek
+	k := repoKey(parent)
+	stamped, _ := c.bytes(k)
+	current := c.decodeBrief(c.version(k, stamped, now))
+	then := current
+	if writtenAt(stamped) > c.content {
+		then = c.decodeBrief(c.version(k, stamped, c.content))
+	}
+	if then != nil {
+		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(then.Indexed, taken)})
+	}
+	if !c.selected.Contains(parent) && c.mayKnow(parent) {
+		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(current.GetAcknowledged(), taken), isNewer: true})
+	}
+}
+
+// defaultRef returns candidate.ref for a default branch.
+func defaultRef(commit *wire.Commit, taken []string) string {
+	ref := api.BranchPrefix + commit.GetBranch()
+	if commit.GetBranch() == "" || slices.Contains(taken, ref) {
+		return ""
+	}
+	return ref
+}
+
+// considerRefs returns the names of a repository's refs at the snapshot.
+func (c *refChoice) considerRefs(parent, owner uint32) (names []string) {
+	prefix := refsOf(parent)
+	c.work += cost.CatalogSeek
+	for k, stamped := range c.between(prefix, prefix.end()) {
+		name := withoutEnd(k[len(prefix):])
+		id, newest := readID(c.version(k, stamped, c.content)), readID(c.version(k, stamped, now))
+		if id != 0 {
+			names = append(names, name)
+			c.inScope++
+			c.work += cost.CatalogStep
+			c.consider(candidate{id: id, parent: parent, owner: owner, ref: name})
+		}
+		if newest != id && c.mayKnow(newest) {
+			c.consider(candidate{id: newest, parent: parent, owner: owner, ref: name, isNewer: true})
+		}
+	}
+	return names
+}
+
+// chargeTerms counts trying each of the query's terms on a repository, and on the name of a ref unless that is empty.
+func (c *refChoice) chargeTerms(ref string) {
+	c.work += time.Duration(len(c.terms))*cost.Test + time.Duration(c.wildcards*len(ref))*cost.WildcardByte
+}
+
+// consider selects a candidate, unless the query's names rule it out.
+func (c *refChoice) consider(one candidate) {
+	c.chargeTerms(one.ref)
+	for i := range c.holds {
+		c.holds[i] = c.holdsFor(one, i)
+		c.found[i] = c.found[i] || c.holds[i] == query.Yes
+	}
+	isAllowed := c.query.Eval(func(i int) query.Tri { return c.holds[i] }) != query.No
+	// A shard may try the terms on any default branch, so it must know the name of one that they rule out.
+	if !isAllowed && one.id != one.parent {
+		return
+	}
+	isNamed := false
+	for i, holds := range c.holds {
+		kind := c.query.Terms[i].Kind
+		isNamed = isNamed || holds == query.Yes && kind == query.Repo
+		if holds == query.Yes && kind != query.Org && !one.isNewer {
+			c.byTerm[i].Add(one.id)
+		}
+	}
+	if !isAllowed {
+		return
+	}
+	if isNamed {
+		c.ofNamed = append(c.ofNamed, one.id)
+	}
+	if one.isNewer {
+		c.newer.Add(one.id)
+	} else {
+		c.selected.Add(one.id)
+	}
+}
+
+func (c *refChoice) holdsFor(one candidate, i int) query.Tri {
+	term := &c.query.Terms[i]
+	if term.Kind != query.Ref {
+		return c.nameHolds(i, one.parent, one.owner)
+	}
+	if one.id == one.parent && term.SelectsDefaults() || one.ref != "" && term.MatchesRef(one.ref) {
+		return query.Yes
+	}
+	return query.No
+}
+
+func (c *refChoice) allows(one candidate) bool {
+	return c.query.Eval(func(i int) query.Tri { return c.holdsFor(one, i) }) != query.No
+}
+
+// selects reports whether the query may match a readable ref or default branch, at the snapshot or once its pushes are published.
+func (c *refChoice) selects(id uint32) bool {
+	if c.selected.Contains(id) || c.newer.Contains(id) {
+		return true
+	}
+	if wire.IsRef(id) {
+		return false
+	}
+	// findParents leaves out those that only ref:HEAD or ref:* selects, and those whose names are still pending.
+	unlisted := candidate{id: id, parent: id, owner: c.ownerOf(id)}
+	if queue := c.backlog.byRepo[id]; len(queue) > 0 {
+		unlisted.ref = defaultRef(queue[len(queue)-1].Commit, nil)
+	}
+	return c.allows(unlisted)
+}
+
+// hasOtherDefaults is wire.RefScope.OtherDefaults.
+func (c *refChoice) hasOtherDefaults() bool {
+	owners := []uint32{noName}
+	for i, term := range c.terms {
+		if c.query.Terms[i].Kind == query.Org {
+			owners = append(owners, term.id)
+		}
+	}
+	return slices.ContainsFunc(owners, func(owner uint32) bool { return c.allows(candidate{id: noName, parent: noName, owner: owner}) })
+}
+
+func (c *refChoice) encode() *wire.RefScope {
+	encoded := &wire.RefScope{Selected: wire.EncodeBitmap(c.selected), OtherDefaults: c.hasOtherDefaults()}
+	for i, term := range c.query.Terms {
+		defaults := term.Kind == query.Ref && term.SelectsDefaults()
+		encoded.Terms = append(encoded.Terms, &wire.RefTerm{Ids: wire.EncodeBitmap(&c.byTerm[i]), Defaults: defaults})
+	}
+	return encoded
+}
+
+// isAbsent reports whether a ref: term names nothing in the query's scope.
+func (c *refChoice) isAbsent(term int) bool {
+	return !c.found[term] && !c.query.Terms[term].SelectsDefaults()
+}
+
+// named returns the readable refs and default branches that are selected in the repositories which repo: terms name.
+func (c *refChoice) named() (names []*wire.RepoName) {
+	for _, id := range c.ofNamed {
+		if c.newer.Contains(id) {
+			names = append(names, &wire.RepoName{Id: id, Name: c.nameOfLate(repoAt{id, c.access})})
+		} else if name := c.describe(id); name != nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// shards returns a superset of the shards on which the query can hold, or nil for all.
+func (c *refChoice) shards() *roaring.Bitmap {
+	// More than a repository's refs reach most shards anyway.
+	if c.hasOtherDefaults() || c.selected.GetCardinality() > api.MaxRefs+1 {
+		return nil
+	}
+	return c.shardsOf(slices.DeleteFunc(c.selected.ToArray(), func(id uint32) bool { return !c.mayRead(id) }))
+}

@@ -1,0 +1,217 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (h *history) namesIn(encoded []byte, epoch uint64) string {
+	ids, err := wire.DecodeBitmap(encoded)
+	require.NoError(h.t, err)
+	var names []string
+	h.view(func(v *View) {
+		for id := range roaring.Values(ids) {
+			names = append(names, strings.Replace(v.Repo(id, epoch).GetName(), "refs/", "", 1))
+		}
+	})
+	slices.Sort(names)
+	return strings.Join(names, " ")
+}
+
+// selected names what a query selects at a snapshot, without "refs/". A last "+" stands for other default branches.
+func (h *history) selected(user, text string, snapshot uint64) string {
+	return h.selectedIn(h.begin(user, text, snapshot).View)
+}
+
+func (h *history) selectedIn(view *wire.View) string {
+	names := h.namesIn(view.Refs.Selected, view.ContentEpoch)
+	if view.Refs.OtherDefaults {
+		names += " +"
+	}
+	return strings.TrimSpace(names)
+}
+
+func TestWhatRefTermsSelect(t *testing.T) {
+	h := withRefs(t)
+	h.write(&wire.Batch{}, setPublic("o/plain"), setPublic("p/open"), setPublic("p/twice"), setReaders("p/secret", "user:bob"))
+	h.index(&wire.Commit{Id: "c1", Branch: "main"}, "o/plain", "p/twice", "p/secret")
+	h.index(&wire.Commit{Id: "c1", Branch: "dev"}, "p/open")
+	h.index(&wire.Commit{Id: "c1"}, "p/open:refs/heads/v1", "p/twice:refs/heads/main", "p/secret:refs/tags/v1")
+	for text, want := range map[string]string{
+		"ref:v1":                                 "o/r:tags/v1 p/open:heads/v1",
+		"ref:V1":                                 "",
+		"branch:v1":                              "p/open:heads/v1",
+		"ref:refs/tags/v1":                       "o/r:tags/v1",
+		"ref:dev":                                "o/r:heads/dev p/open",
+		"ref:main":                               "o/plain o/r p/twice:heads/main",
+		"ref:m*":                                 "o/plain o/r p/twice:heads/main",
+		"ref:HEAD":                               "+",
+		"ref:HEAD repo:o/r":                      "o/r",
+		"ref:* repo:o/r":                         "o/r o/r:heads/dev o/r:tags/v1",
+		"ref:* org:o":                            "o/r o/r:heads/dev o/r:tags/v1 +",
+		"ref:* repo:p/secret":                    "",
+		"ref:v1 org:p":                           "p/open:heads/v1",
+		"ref:v1 -org:p":                          "o/r:tags/v1",
+		"ref:v1 -repo:o/r":                       "p/open:heads/v1",
+		"ref:* -ref:HEAD org:o":                  "o/r:heads/dev o/r:tags/v1",
+		"(ref:dev repo:o/r) OR (ref:main org:p)": "o/r:heads/dev p/twice:heads/main",
+	} {
+		require.Equal(t, want, h.selected("ann", text, 0), text)
+	}
+	for text, want := range map[string]string{"ref:v1 -org:o": "p/open:heads/v1 p/secret:tags/v1", "ref:main org:p": "p/secret p/twice:heads/main"} {
+		begun, err := h.search(&wire.Credentials{Admin: true}, text, dawn)
+		require.NoError(t, err)
+		require.Equal(t, want, h.selectedIn(begun.View), text)
+	}
+
+	begun := h.begin("ann", "repo:o/r (ref:dev OR ref:gone OR ref:v1)", 0)
+	require.Equal(t, "o/r o/r:heads/dev o/r:tags/v1", h.namesIn(begun.View.Refs.Terms[0].Ids, now))
+	require.Equal(t, "o/r:heads/dev", h.namesIn(begun.View.Refs.Terms[1].Ids, now))
+	require.Equal(t, []uint32{2}, begun.Absent)
+	require.Equal(t, []string{dev, v1}, []string{begun.Named[0].Name, begun.Named[1].Name})
+	require.Len(t, begun.Named, 2)
+	require.Equal(t, []uint32{0}, begun.Shards)
+	require.Nil(t, h.begin("ann", "repo:o/r", 0).View.Refs)
+
+	// Shards try the terms on every other default branch, so they must know those that a name rules out.
+	excluding := h.begin("ann", "ref:* -ref:main org:o", 0).View
+	require.Equal(t, "o/r:heads/dev o/r:tags/v1 +", h.selectedIn(excluding))
+	require.Equal(t, "o/plain o/r", h.namesIn(excluding.Refs.Terms[1].Ids, now))
+}
+
+func TestRefTermsMeanTheSameOnEveryPage(t *testing.T) {
+	h := withRefs(t)
+	first := h.Meta().Epoch
+	for _, change := range []func(){
+		func() { h.write(&wire.Batch{}, deleteName(dev)) },
+		func() { h.index(&wire.Commit{Id: "c1"}, dev, "o/r:refs/tags/v2") },
+		func() { h.index(&wire.Commit{Id: "c2", Branch: "trunk"}, "o/r") },
+		func() { h.write(&wire.Batch{}, setPublic("o/r")) },
+		func() { h.write(&wire.Batch{}, setReaders("o/r")) },
+		func() { h.write(&wire.Batch{}, deleteName("o/r")) },
+	} {
+		change()
+		for _, scope := range []string{"", "org:o", "repo:o/r"} {
+			require.Equal(t, "o/r o/r:heads/dev o/r:tags/v1", h.selected("ann", scope+" ref:{main,dev,v*}", first))
+			require.Empty(t, h.selected("ann", scope+" ref:trunk", first))
+			require.Empty(t, h.selected("bob", scope+" ref:{main,dev,v*}", first))
+		}
+	}
+	require.Empty(t, h.begin("ann", "repo:o/r ref:*", first).Named)
+}
+
+func TestLagAndDamageAreOnlyOfWhatIsSelected(t *testing.T) {
+	h := withRefs(t)
+	h.write(&wire.Batch{}, setPublic("o/first"))
+	before := h.Meta().Epoch
+	h.write(&wire.Batch{}, h.prepare("o/r", &wire.Commit{Id: "c2", Branch: "trunk"}), h.prepare("o/first", &wire.Commit{Id: "c1", Branch: "trunk"}))
+	h.pushPending(dev, "c2")
+	h.pushPending("o/first:refs/heads/new", "c1")
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: 3, Repo: h.repo(v1).Id}}})
+	report := func(user, text string) string {
+		begun, err := h.search(&wire.Credentials{User: user}, text, dawn.Add(time.Minute))
+		require.NoError(t, err)
+		names := begun.Damaged
+		for _, behind := range begun.Lag.Behind {
+			names = append(names, behind.Repo)
+		}
+		if len(begun.Damaged) > 0 {
+			require.True(t, damagedIn(t, begun.View).Contains(h.repo(v1).Id), text)
+		}
+		slices.Sort(names)
+		return strings.Join(names, " ")
+	}
+	for text, want := range map[string]string{
+		"needle": "o/first o/r", "ref:HEAD": "o/first o/r", "ref:trunk": "o/first o/r", "ref:main": "o/r", "ref:trunk repo:o/r": "o/r",
+		"ref:dev": dev, "ref:v1": v1, "ref:v1 repo:o/r": v1, "ref:v1 org:o": v1, "ref:v1 org:p": "", "ref:new": "o/first:refs/heads/new",
+		"ref:* repo:o/r": "o/r " + dev + " " + v1,
+	} {
+		require.Equal(t, want, report("ann", text), text)
+	}
+	require.Equal(t, "o/first o/first:refs/heads/new", report("bob", "ref:*"))
+
+	older := h.begin("ann", "repo:o/first ref:new", before)
+	require.Empty(t, older.Absent, "it is on its way")
+	require.Equal(t, "o/first:refs/heads/new", older.Named[0].Name)
+	require.Empty(t, older.View.Refs.Selected)
+}
+
+func (h *history) addTagged(owner string, repos, tags int, settings func(name string) *wire.Command) {
+	for i := range repos {
+		name := fmt.Sprint(owner, "/", i)
+		h.write(&wire.Batch{}, settings(name))
+		h.index(&wire.Commit{Id: "c1", Branch: "main"}, name)
+		h.index(&wire.Commit{Id: "c1"}, tagNames(name, tags)...)
+	}
+}
+
+func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
+	h := withRefs(t)
+	answers := func() (all []string) {
+		for _, text := range []string{"ref:*", "ref:t1", "ref:main", "ref:* org:o", "ref:t1 (org:hidden OR org:none)", "ref:t1 -org:hidden", "ref:t1 repo:o/1"} {
+			begun := h.begin("ann", text, 0)
+			all = append(all, fmt.Sprint(text, begun.View.Refs, begun.RefsUs, begun.Absent, begun.Named, begun.Scoped, begun.Shards))
+		}
+		return all
+	}
+	before := answers()
+	onlyBobs := func(name string) *wire.Command { return setReaders(name, "user:bob") }
+	h.addTagged("o", api.MaxRefsInScope/250, 250, onlyBobs)
+	h.addTagged("hidden", 1, 2, onlyBobs)
+	require.Equal(t, before, answers())
+
+	for text, isRefused := range map[string]bool{"ref:t1": true, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
+		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
+		require.Equal(t, isRefused, api.HasCode(err, api.CodeTooManyRefs), "%s: %v", text, err)
+	}
+}
+
+func TestRepositoriesWithoutRefsCostARefSearchLittle(t *testing.T) {
+	h := withRefs(t)
+	var names []string
+	var settings []*wire.Command
+	for i := range 1000 {
+		names = append(names, fmt.Sprint("p/", i))
+		settings = append(settings, setPublic(names[i]))
+	}
+	h.write(&wire.Batch{}, settings...)
+	h.index(&wire.Commit{Id: "c1", Branch: "main"}, names...)
+	require.Less(t, h.begin("ann", "ref:v1", 0).RefsUs, uint64(20))
+}
+
+// BenchmarkBeginWithRefs also reports what each Begin is charged.
+func BenchmarkBeginWithRefs(b *testing.B) {
+	h := newHistory(b)
+	h.addTagged("o", api.MaxRefsInScope/api.MaxRefs, api.MaxRefs, setPublic)
+	h.addTagged("p", 5000, 0, func(name string) *wire.Command { return setReaders(name, "user:wide", "user:"+name) })
+	require.NoError(b, h.db.Flush())
+	for _, c := range [][2]string{
+		{"ann", "needle"}, {"ann", "repo:o/1"}, {"ann", "repo:o/1 ref:t7"}, {"ann", "repo:o/1 ref:*"}, {"ann", "ref:t7"}, {"ann", "ref:t*"},
+		{"wide", "org:p ref:t7"}, {"wide", "org:p ref:main"},
+	} {
+		b.Run(c[0]+"/"+c[1], func(b *testing.B) {
+			var begun *wire.BeginResponse
+			for b.Loop() {
+				begun = h.begin(c[0], c[1], 0)
+			}
+			b.ReportMetric(float64(begun.RefsUs), "charged-µs")
+		})
+	}
+}
+
+func BenchmarkChangeOfAccessWithRefs(b *testing.B) {
+	h := newHistory(b)
+	h.addTagged("o", 1, api.MaxRefs, setPublic)
+	for i := 0; b.Loop(); i++ {
+		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, setReaders("o/0", fmt.Sprint("user:", i)))
+	}
+}

@@ -1,0 +1,169 @@
+package state
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// stepsPerSeek is how many unwanted rows are stepped over before the rest of their group is skipped.
+const stepsPerSeek = int(cost.CatalogSeek / cost.CatalogStep)
+
+// findParents returns the repositories that a query's ref: terms choose from: those that it names, and of the
+// owners that it allows, those that have refs, or a default branch whose name it asks for.
+func (c *refChoice) findParents() *roaring.Bitmap {
+	parents := roaring.New()
+	for i, term := range c.terms {
+		if c.query.Terms[i].Kind == query.Repo {
+			parents.AddMany([]uint32{term.id, term.newer})
+		}
+	}
+	parents.Remove(0)
+	if !c.choosesByName() {
+		return parents
+	}
+	for from, to := range c.branchRanges() {
+		for from != nil {
+			if c.isTooMuch() {
+				return parents
+			}
+			from = c.walkBranches(from, to, parents)
+		}
+	}
+	return parents
+}
+
+// branchRanges yields the ranges of tableBranch that the caller could read at the snapshot, of the owners that the query allows.
+func (c *refChoice) branchRanges() iter.Seq2[key, key] {
+	return func(yield func(from, to key) bool) {
+		anyOwner, end := c.allowsOwner(noName), in(tableBranch).end()
+		if anyOwner && c.then.Admin {
+			yield(in(tableBranch), end)
+			return
+		}
+		if anyOwner && !yield(branchesOf(access.Public(0, 0)), end) {
+			return
+		}
+		for audience := range c.otherAudiences(anyOwner) {
+			if prefix := branchesOf(audience); !yield(prefix, prefix.end()) {
+				return
+			}
+		}
+	}
+}
+
+// otherAudiences yields the caller's reader lists. Without anyOwner it keeps to the owners that the query names, and adds their public audiences.
+func (c *refChoice) otherAudiences(anyOwner bool) iter.Seq[access.Word] {
+	return func(yield func(access.Word) bool) {
+		// An owner that doesn't exist costs as much as one that has nothing for the caller.
+		owners, seen := roaring.New(), map[string]bool{}
+		for i, term := range c.query.Terms {
+			owner := c.terms[i].id
+			if anyOwner || term.Kind != query.Org || seen[term.Name] || !c.allowsOwnerCalled(term.Name) {
+				continue
+			}
+			seen[term.Name] = true
+			owners.Add(owner)
+			if !yield(access.Public(owner, 0)) {
+				return
+			}
+		}
+		if !anyOwner && owners.IsEmpty() {
+			return
+		}
+		for list := range roaring.Values(c.readableLists()) {
+			audience := access.Private(list)
+			if (anyOwner || owners.Contains(c.table.Owner(audience))) && !yield(audience) {
+				return
+			}
+		}
+	}
+}
+
+// allowsOwnerCalled is allowsOwner by name, so that it doesn't depend on which owners exist.
+func (c *refChoice) allowsOwnerCalled(name string) bool {
+	return query.No != c.query.Eval(func(i int) query.Tri {
+		switch term := &c.query.Terms[i]; {
+		case term.Kind == query.Org && term.Name == name:
+			return query.Yes
+		case term.Kind == query.Org || term.Kind == query.Repo:
+			return query.No
+		}
+		return query.Maybe
+	})
+}
+
+func (c *refChoice) readableLists() *roaring.Bitmap {
+	if !c.then.Admin {
+		return c.then.Lists
+	}
+	all := roaring.New()
+	all.AddRange(1, uint64(c.meta.LastList)+1)
+	return all
+}
+
+// walkBranches adds the wanted repositories of a range of rows. If it meets a long group that isn't wanted, it returns where to go on.
+func (c *refChoice) walkBranches(from, to key, parents *roaring.Bitmap) (next key) {
+	c.work += cost.CatalogSeek
+	var group key
+	wanted, passed := false, 0
+	for k, stamped := range c.between(from, to) {
+		own, branch, repo := splitBranchKey(k)
+		if !c.couldChooseFrom(repo) || len(stamped) == stampLen && len(c.version(k, stamped, c.content)) == 0 {
+			continue // It has lately left this audience or this name.
+		}
+		if !bytes.Equal(own, group) {
+			group, wanted, passed = append(group[:0], own...), c.wantsBranch(branch), 0
+		}
+		c.work += cost.CatalogStep
+		passed++
+		if wanted {
+			c.takeParent(repo, string(branch), parents)
+		}
+		if c.isTooMuch() {
+			return nil
+		}
+		if !wanted && passed == stepsPerSeek {
+			return group.end()
+		}
+	}
+	return nil
+}
+
+func (c *refChoice) couldChooseFrom(repo uint32) bool {
+	return c.then.CanRead(c.table.Word(repo, c.content)) || c.mayKnow(repo)
+}
+
+// wantsBranch reports whether the repositories that are listed under a name are among those to choose from.
+func (c *refChoice) wantsBranch(branch []byte) bool {
+	wanted, known := c.wantedBranches[string(branch)]
+	if known {
+		return wanted
+	}
+	ref := api.BranchPrefix + string(branch)
+	c.chargeTerms(ref)
+	wanted = string(branch) == anyRef || slices.ContainsFunc(c.query.Terms, func(term query.Term) bool {
+		return term.Kind == query.Ref && !term.SelectsDefaults() && term.MatchesRef(ref)
+	})
+	c.wantedBranches[string(branch)] = wanted
+	return wanted
+}
+
+// takeParent counts a default branch that is chosen by its name as a ref in scope, since shards must be told of it as of one.
+func (c *refChoice) takeParent(repo uint32, branch string, parents *roaring.Bitmap) {
+	c.chargeTerms("")
+	if !c.namesAllow(repo, c.ownerOf(repo)) {
+		return
+	}
+	parents.Add(repo)
+	if branch != anyRef {
+		c.inScope++
+	}
+}

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (s *Server) listRefs(c *call) error {
+	p := c.params()
+	name := p.Get("repo")
+	c.trail.Repo = name
+	if err := checkPlainName(name, "Give the repository's own name, to list all its refs."); err != nil {
+		return err
+	}
+	_, reader, err := s.readerOf(c, name)
+	if err != nil {
+		return err
+	}
+	found, err := s.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name, WithRefs: true}, p)
+	if err != nil {
+		return err
+	}
+	list := api.RefList{Branch: found.Repo.Acknowledged.GetBranch()}
+	for _, row := range found.Refs.GetRepos() {
+		_, ref := api.SplitLongName(row.Name)
+		list.Refs = append(list.Refs, api.Ref{
+			Name: row.Name, Ref: ref, AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
+			LagSeconds: found.Refs.LagSeconds[row.Id], Damaged: slices.Contains(found.Refs.Damaged, row.Id),
+		})
+	}
+	return c.answer(list)
+}
+
+// checkPlainName refuses any name but a repository's. The hint is for that of a ref.
+func checkPlainName(name, hint string) error {
+	if err := limits.CheckRepoOrRef(name); err != nil {
+		return err
+	}
+	if parent, ref := api.SplitLongName(name); ref != "" {
+		return api.Errorf(api.CodeInvalidRequest, hint, "%s is a branch or tag of %s, and not a repository", ref, parent)
+	}
+	return nil
+}

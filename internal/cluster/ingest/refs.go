@@ -1,0 +1,71 @@
+package ingest
+
+import (
+	"cmp"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkTarget checks what a header says of its repository and branch.
+func checkTarget(header *api.PushHeader) error {
+	if err := limits.CheckRepoOrRef(header.Repo); err != nil {
+		return err
+	}
+	parent, ref := api.SplitLongName(header.Repo)
+	if ref != "" && (header.Branch != "" || header.TakeOver || header.Settings != nil) {
+		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over" or "settings"`)
+	}
+	if header.Branch == "" {
+		return nil
+	}
+	return api.CheckRef(api.BranchPrefix + header.Branch)
+}
+
+// checkEarly refuses a push that the catalog would refuse, as far as its header tells.
+func (p *push) checkEarly() *api.Error {
+	accept, before := p.newAccept(), p.before
+	parent, ref := api.SplitLongName(p.header.Repo)
+	switch {
+	case ref == "":
+		return cmp.Or(state.CheckCreates(before.Repo, accept), state.CheckSource(before.Repo, accept))
+	case before.Parent == nil:
+		return state.ErrNoParent(parent)
+	}
+	// A full push's lines may be deletions, so its files are counted as they are read.
+	return cmp.Or(state.CheckRefSource(before.Repo, before.Parent, accept), p.checkRefRoom(0))
+}
+
+// checkRefRoom refuses a push to a ref that would have too many files.
+func (p *push) checkRefRoom(files uint64) *api.Error {
+	if p.before.Parent == nil {
+		return nil
+	}
+	room := state.RefRoom{Cluster: p.before.Cluster, Own: p.before.RefTotals, AllFiles: p.before.AllRefFiles}
+	return room.Check(p.header.Repo, p.before.Repo, files)
+}
+
+// refFiles returns Commit.files, once all operations are counted.
+func (p *push) refFiles() uint64 {
+	switch {
+	case p.before.Parent == nil:
+		return 0
+	case p.header.Full:
+		return p.present
+	}
+	return p.last.GetFiles() + uint64(p.adds) - uint64(p.removes)
+}
+
+// repeated returns the command of a push that repeats the last commit. If it gives the default branch
+// another name, it is a new push of the same files, so that the name changes in its turn.
+func (p *push) repeated() *wire.Accept {
+	accept, last := p.newAccept(), p.last
+	accept.Commit = &wire.Commit{Id: last.Id, Digest: last.Digest, Branch: p.header.Branch}
+	accept.Repeat = p.header.Branch == "" || p.header.Branch == last.Branch
+	if !accept.Repeat {
+		accept.Commit.Tree, accept.Commit.Overlength = last.Tree, last.Overlength
+	}
+	return accept
+}
