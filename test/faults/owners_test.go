@@ -40,7 +40,7 @@ func (tr *trial) answers() (a answers) {
 				break
 			}
 		}
-		count, err := tr.admin.CountByRepo(ctx, query)
+		count, err := tr.admin.CountBy(ctx, "repo", query)
 		require.NoError(tr, err)
 		count.Snapshot = ""
 		a.counts = append(a.counts, count)

@@ -42,23 +42,28 @@ func TestRandomOverlappingFaults(t *testing.T) {
 			if c.harsh {
 				choices = append(tr.harshFaults(random), faults...)
 			}
-			for range *randomRounds {
-				var undo []func()
-				members := tr.Members()
-				for _, i := range random.Perm(len(members))[:3] {
-					f := oracle.Pick(random, choices...)
-					tr.note("%s %s", f.name, members[i].Name)
-					undo = append(undo, f.inject(tr, members[i]))
-					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
-				}
-				tr.note("undo")
-				for _, f := range undo {
-					f()
-				}
-				tr.works()
-			}
+			tr.overlapFaults(random, choices)
 			tr.end()
 		})
+	}
+}
+
+// overlapFaults plays rounds of three faults at once.
+func (tr *trial) overlapFaults(random oracle.Generator, choices []fault) {
+	for range *randomRounds {
+		var undo []func()
+		members := tr.Members()
+		for _, i := range random.Perm(len(members))[:3] {
+			f := oracle.Pick(random, choices...)
+			tr.note("%s %s", f.name, members[i].Name)
+			undo = append(undo, f.inject(tr, members[i]))
+			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+		}
+		tr.note("undo")
+		for _, f := range undo {
+			f()
+		}
+		tr.works()
 	}
 }
 

@@ -23,10 +23,12 @@ var (
 )
 
 // Shards follow the log and answer searches, but get nothing to index, while access goes on changing.
-func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
+func TestAccessChangesWhileShardsAreStarved(t *testing.T) { changeAccessWhileStarved(t) }
+
+func changeAccessWhileStarved(t *testing.T, changes ...func(*checker.Config)) {
 	shape := minimal(2, 1)
 	shape.Members[harness.Feeder], shape.Members[harness.Catalog] = 1, 2
-	tr := begin(t, *randomSeed, shape, func(config *checker.Config) { config.Starved = true })
+	tr := begin(t, *randomSeed, shape, append(changes, func(config *checker.Config) { config.Starved = true })...)
 	random := oracle.NewGenerator(*randomSeed, 0)
 	for round := range *starvedRounds {
 		tr.note("starve the shards")

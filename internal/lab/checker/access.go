@@ -77,8 +77,12 @@ func across[T any](values []T, holds func(T) certainty) certainty {
 	return least
 }
 
-// repository is one repository from its creation to its deletion.
+// repository is one repository from its creation to its deletion, or one of its refs, which has the same settings.
 type repository struct {
+	// A ref has a parent, and a suffix that makes that one's name its own long name.
+	parent *repository
+	suffix string
+
 	name             register[string] // "" while it doesn't exist
 	public, archived register[bool]
 	readers          register[[]string]
@@ -89,8 +93,30 @@ type repository struct {
 	lifetime         window   // outside which it certainly doesn't exist
 }
 
+// names returns those that it may have had during a window. A ref exists only while its parent does too.
+func (r *repository) names(w window) []string {
+	own := r.name.during(w)
+	if r.parent == nil {
+		return own
+	}
+	var names []string
+	if slices.Contains(own, "") {
+		names = append(names, "")
+	}
+	if slices.Max(own) == "" {
+		return names
+	}
+	for _, name := range r.parent.names(w) {
+		if name != "" {
+			name += r.suffix
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
 func (r *repository) named(name string, w window) certainty {
-	return across(r.name.during(w), func(has string) certainty { return sure(strings.EqualFold(has, name)) })
+	return across(r.names(w), func(has string) certainty { return sure(strings.EqualFold(has, name)) })
 }
 
 // canRead says whether the repository existed and the user could read it.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -107,7 +108,7 @@ var codesOfStatus = map[int][]string{
 	http.StatusNotFound: {"not_found"}, http.StatusConflict: {"base_mismatch"}, http.StatusGone: {"snapshot_expired"},
 	http.StatusUnauthorized: {"unauthenticated"}, http.StatusPreconditionFailed: {"changed"},
 	http.StatusForbidden:           {"forbidden"},
-	http.StatusUnprocessableEntity: {"too_broad", "missing_blobs"},
+	http.StatusUnprocessableEntity: {"too_broad", "too_many_refs", "missing_blobs"},
 	http.StatusTooManyRequests:     {"rate_limited"}, http.StatusServiceUnavailable: {"unavailable"},
 }
 
@@ -164,13 +165,15 @@ func (j judge) write(w *write) {
 }
 
 func (j judge) push(w *write) {
+	c, excuses := j.commits[w.Push.Commit], []string{"base_mismatch", "missing_blobs"}
 	if w.PushOnly {
-		j.refusal("base_mismatch", "missing_blobs", "forbidden")
+		excuses = append(excuses, "forbidden")
 		j.pushOnly(w)
-	} else {
-		j.refusal("base_mismatch", "missing_blobs")
 	}
-	c := j.commits[w.Push.Commit]
+	if parent := c.repo.parent; parent != nil && parent.named(strings.TrimSuffix(w.Name, c.repo.suffix), w.window) != certain {
+		excuses = append(excuses, "not_found")
+	}
+	j.refusal(excuses...)
 	switch {
 	case w.is(http.StatusConflict) && c.repo.named(w.Name, w.window) == certain && !c.contested(w.window):
 		j.broke(RuleDurable, "%s is refused, though no other push can have replaced its base %q", c.id, c.base.id)

@@ -28,7 +28,7 @@ func (w *walk) completeness() map[*repository][]*commit {
 		if len(fits) == 0 {
 			c := indexed[0]
 			w.broke(RuleComplete, "with the reasons %v it lacks %q of %s at %s, and none of %d later commits explains that",
-				last.Reasons, w.omissions(c, last).unexcused, repo.name.during(w.whole), c.id, len(indexed)-1)
+				last.Reasons, w.omissions(c, last).unexcused, repo.names(w.whole), c.id, len(indexed)-1)
 			continue
 		}
 		fitting[repo] = fits
@@ -86,14 +86,15 @@ func shardOf(blob string, first, shards int) int {
 	return whole
 }
 
-// namedCommit checks that commits covers a readable repository that the query names.
+// namedCommit checks that commits covers a readable repository that the query names, or those of its refs that it selects.
 func (w *walk) namedCommit(repo *repository, indexed []*commit) {
 	if w.Export || hasCommit(indexed, "") {
 		return
 	}
 	for _, name := range w.Query.Root.NamedRepos() {
-		name = strings.ToLower(name)
-		if repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
+		name = strings.ToLower(name) + repo.suffix
+		isSelected := w.matcher.Admits(name) || repo.parent == nil && !w.Query.Root.HasRefs()
+		if isSelected && repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
 			w.broke(RuleForm, "commits lacks %s, which the query names", name)
 		}
 	}

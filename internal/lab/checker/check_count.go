@@ -46,7 +46,7 @@ func (w *walk) count(p page) {
 	}
 	for _, repo := range w.alive(w.whole) {
 		if !listed[repo] && !w.mayCount(repo, p.Count, 0) {
-			w.broke(RuleCount, "with the reasons %v it lacks %s", p.Count.Reasons, repo.name.during(w.whole))
+			w.broke(RuleCount, "with the reasons %v it lacks %s", p.Count.Reasons, repo.names(w.whole))
 		}
 	}
 }

@@ -61,9 +61,9 @@ func (w *walk) lag(answer *contract.Coverage, fitting map[*repository][]*commit)
 		unreported := i < 0 && lag.Repos <= len(lag.Behind)
 		switch {
 		case unreported && heldBack:
-			w.broke(RuleLag, "%s is held back from its new reader, and isn't reported", repo.name.during(w.whole))
+			w.broke(RuleLag, "%s is held back from its new reader, and isn't reported", repo.names(w.whole))
 		case unreported:
-			w.broke(RuleLag, "%s lacks a push that was acknowledged %v before, and isn't reported", repo.name.during(w.whole), overdue)
+			w.broke(RuleLag, "%s lacks a push that was acknowledged %v before, and isn't reported", repo.names(w.whole), overdue)
 		case i >= 0 && lag.Behind[i].Seconds < (overdue-slack).Seconds():
 			w.broke(RuleLagExact, "%+v is reported for a push that was acknowledged %v before", lag.Behind[i], overdue)
 		}
@@ -116,7 +116,7 @@ func (w *walk) showsHeldBack(repo *repository, commits []*commit) bool {
 }
 
 func (w *walk) admits(repo *repository) certainty {
-	return across(repo.name.during(w.whole), func(name string) certainty { return sure(w.matcher.Admits(name)) })
+	return across(repo.names(w.whole), func(name string) certainty { return sure(w.matcher.Admits(name)) })
 }
 
 // isBehind checks that a reported repository is readable and in scope, and lacks a push of that age.

@@ -90,10 +90,13 @@ func (j judge) search(s *search) error {
 // excuses returns the codes with which the search may be refused. A query that is confined to the
 // load's own repositories has a scope far under 64 MB, so it is never too broad.
 func (w *walk) excuses() []string {
-	if w.matcher.Admits("another/repository") {
-		return []string{"snapshot_expired", "too_broad"}
+	if !w.matcher.AdmitsSomeOf("another/repository") {
+		return []string{"snapshot_expired"}
 	}
-	return []string{"snapshot_expired"}
+	if w.Query.Root.HasRefs() {
+		return []string{"snapshot_expired", "too_broad", "too_many_refs"}
+	}
+	return []string{"snapshot_expired", "too_broad"}
 }
 
 func (w *walk) turnTo(p page, i int) {
@@ -171,11 +174,13 @@ func (w *walk) shownCommits(p page) {
 		}
 		switch {
 		case w.canReadAs(w.User, c.repo, name, p.window) == impossible:
-			w.broke(RuleAccess, "it shows %s, whose names were %q and readers %q", name, c.repo.name.during(p.window), c.repo.readers.during(p.window))
+			w.broke(RuleAccess, "it shows %s, whose names were %q and readers %q", name, c.repo.names(p.window), c.repo.readers.during(p.window))
 		case w.canRead(w.User, c.repo, w.first) == impossible:
 			w.broke(RuleSnapshot, "it shows %s, whose readers were %q when the snapshot was taken", name, c.repo.readers.during(w.first))
 		case w.replacedBefore(w.User, c, w.first):
 			w.broke(RuleReplaced, "it shows %s at %s, which was replaced at %v, before the caller was let in", name, id, c.next().known)
+		case c.repo.parent != nil && w.admits(c.repo) == impossible:
+			w.broke(RuleMatch, "it names %s, which the query doesn't select", name)
 		}
 		if other := w.pinned[repoAt{c.repo, p.Answer.Snapshot}]; other != c && other != nil {
 			w.broke(RuleOneCommit, "%s is at both %s and %s in snapshot %s", name, id, other.id, p.Answer.Snapshot)
@@ -254,6 +259,9 @@ func (w *walk) location(location contract.Location, blob string) {
 		w.broke(RuleInCommit, "%s at %q has no file %s with the content %s", location.Repo, location.Commit, path, blob)
 		return
 	}
+	if location.Ref != strings.TrimPrefix(c.repo.suffix, ":") {
+		w.broke(RuleForm, "a location in %s has the ref %q", location.Repo, location.Ref)
+	}
 	if w.places[place{c.repo, path}] {
 		w.broke(RuleCursor, "%s %s is returned twice", location.Repo, path)
 	}
@@ -294,7 +302,7 @@ func sizeOf(result contract.Result) int {
 
 // variants returns a Doc for each name and settings that a repository may have had during the walk.
 func (w *walk) variants(repo *repository) (docs []oracle.Doc) {
-	for _, name := range repo.name.during(w.whole) {
+	for _, name := range repo.names(w.whole) {
 		for _, archived := range repo.archived.during(w.whole) {
 			if doc := (oracle.Doc{Repo: name, Archived: archived}); name != "" && !slices.Contains(docs, doc) {
 				docs = append(docs, doc)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
@@ -59,6 +60,10 @@ func readHistory(path string) (*history, error) {
 				repo.lifetime.End = min(repo.lifetime.End, a.End)
 			}
 		}
+		if parent := repo.parent; parent != nil { // It comes earlier.
+			repo.public, repo.archived, repo.readers, repo.settings = parent.public, parent.archived, parent.readers, parent.settings
+			repo.lifetime.End = min(repo.lifetime.End, parent.lifetime.End)
+		}
 	}
 	if err := scanRecord(path, h.addEvent, "search", "read"); err != nil {
 		return nil, err
@@ -94,6 +99,9 @@ func (h *history) repository(w *write) *repository {
 	if h.byID[w.Repo] == nil {
 		repo := &repository{lifetime: window{never, never}}
 		repo.root, repo.heldBack = &commit{repo: repo}, &commit{repo: repo}
+		if _, ref, isRef := strings.Cut(w.Name, ":"); isRef {
+			repo.parent, repo.suffix = h.byID[w.Parent], ":"+ref
+		}
 		h.byID[w.Repo] = repo
 		h.repos = append(h.repos, repo)
 	}

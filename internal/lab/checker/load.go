@@ -34,6 +34,8 @@ type Config struct {
 	// Starved says that shards will be kept from indexing. Writers then don't wait for their
 	// pushes, and further clients change access around a push that lags.
 	Starved bool
+	// Refs has the clients push, delete and search branches and tags too.
+	Refs bool
 }
 
 const (
@@ -70,7 +72,7 @@ type Load struct {
 
 	mu    sync.Mutex
 	slots []string       // the latest name in each writer's hands, then the one before
-	live  map[int]string // every repository that wasn't deleted
+	live  map[int]string // every repository and ref that wasn't deleted
 	teams [teamCount]string
 }
 

@@ -29,8 +29,8 @@ func (e etags) any(c client) string {
 func closed() change { return change{Public: new(false), Readers: new([]string{})} }
 
 // openUp is a user who removes a secret and at once makes the repository readable, while its new
-// reader watches, and holds a cursor and a snapshot from before.
-func (w *repoWriter) openUp() {
+// reader watches, and holds a cursor and a snapshot from before. The secret is on the default branch or on a ref.
+func (w *repoWriter) openUp(branch *repoWriter) {
 	w.settle(write{Kind: writePatch, Change: closed()})
 	if w.frozen {
 		return
@@ -41,14 +41,14 @@ func (w *repoWriter) openUp() {
 	before.Request.Limit = 1
 	before = w.open(w.anyGateway(), before)
 
-	replacement := w.newPush(true)
+	replacement := branch.newPush(true)
 	replacement.Wait = false
-	w.deliver(replacement)
+	branch.deliver(replacement)
 	var granting sync.WaitGroup
-	watcher, name := w.fork(), w.name
+	watcher, name := w.fork(), branch.name
 	granting.Go(func() { w.settle(write{Kind: writePatch, Change: grant}) })
 	for range 3 {
-		scope := oracle.Query{Root: oracle.Term(oracle.OpRepo, name)}
+		scope := oracle.Query{Root: oracle.Only(name)}
 		watcher.search(watcher.anyGateway(), search{User: reader, Query: scope}, 1)
 		watcher.read(watcher.anyGateway(), watcher.anyRead(reader, name, ""))
 	}
@@ -61,16 +61,16 @@ func (w *repoWriter) openUp() {
 }
 
 // shutOut is openUp's opposite: a reader holds a cursor and a snapshot, and uses both after losing access.
-func (w *repoWriter) shutOut() {
+func (w *repoWriter) shutOut(branch *repoWriter) {
 	reader := oracle.Pick(w.Generator, w.users...)
 	w.settle(write{Kind: writePatch, Change: change{Readers: &[]string{"user:" + reader}}})
 	if w.frozen {
 		return
 	}
-	before := search{User: reader, Query: oracle.Query{Root: oracle.Term(oracle.OpRepo, w.name)}, Request: contract.Search{Limit: 1}}
+	before := search{User: reader, Query: oracle.Query{Root: oracle.Only(branch.name)}, Request: contract.Search{Limit: 1}}
 	before = w.open(w.anyGateway(), before)
 	if first := before.Pages[0].Answer; first != nil {
-		again := w.anyRead(reader, w.name, first.Snapshot)
+		again := w.anyRead(reader, branch.name, first.Snapshot)
 		w.read(w.anyGateway(), again)
 		w.settle(write{Kind: writePatch, Change: closed()})
 		w.read(w.anyGateway(), again)
@@ -107,8 +107,7 @@ func (w *repoWriter) changeMind() {
 
 // walkAway abandons a write that isn't a push.
 func (w *repoWriter) walkAway(request write) {
-	request.Repo, request.Name = w.id, w.name
-	attempt := w.abandon(request)
+	attempt := w.abandon(w.addressed(request))
 	w.etags.add(attempt)
 	if attempt.stray() {
 		w.freeze()
@@ -130,7 +129,7 @@ func (w *repoWriter) spare() {
 // repeatHead pushes the last acknowledged commit again, and reports whether that was acknowledged.
 func (w *repoWriter) repeatHead() bool {
 	push := &contract.Push{Repo: w.name, Commit: w.head, Base: new(w.head)}
-	return w.attempt(write{Kind: writePush, Repo: w.id, Name: w.name, Push: push}).ok()
+	return w.attempt(w.addressed(write{Kind: writePush, Push: push})).ok()
 }
 
 // stay abandons a rename, and pushes to the old name. If that fails, it finishes the rename.
@@ -163,7 +162,7 @@ func (w *repoWriter) pushAgain() {
 	case attempt.stray():
 		w.haunted, w.steps = true, 0
 	case w.OneIn(2):
-		w.settle(write{Kind: writePatch, Change: change{Public: new(true)}})
+		w.repository().settle(write{Kind: writePatch, Change: change{Public: new(true)}})
 		w.askForHead()
 	default:
 		w.push()

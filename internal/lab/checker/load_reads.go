@@ -42,7 +42,7 @@ func (c client) lookAt(name string) {
 		c.read(c.anyGateway(), c.anyRead(c.anyCaller(), name, ""))
 		return
 	}
-	scope := oracle.Pick(c.Generator, oracle.Term(oracle.OpRepo, name), c.markers("").Query.Root)
+	scope := oracle.Pick(c.Generator, oracle.Only(name), c.amongRefs(c.markers("").Query.Root))
 	c.search(c.anyGateway(), search{User: c.anyCaller(), Query: oracle.Query{Root: scope}}, 1)
 }
 
@@ -81,6 +81,7 @@ func (c client) newSearch(names []string) search {
 	repo := func() oracle.Node { return oracle.Term(oracle.OpRepo, oracle.Pick(c.Generator, names...)) }
 	ours := oracle.Term(oracle.OpContent, c.header.Namespace)
 	scope := oracle.Pick(c.Generator, ours, ours, c.everything(), oracle.Term(oracle.OpOrg, c.owners()[c.IntN(2)]), oracle.Or(repo(), repo(), repo()))
+	scope = c.amongRefs(scope)
 	query := c.Query(c.IntN(3), names)
 	query.Root = oracle.And(scope, query.Root)
 	switch c.IntN(4) {
@@ -88,7 +89,7 @@ func (c client) newSearch(names []string) search {
 		query.Root = scope
 	case 1:
 		// A term for content in the scope would be a name too, and change the order.
-		query.Root = oracle.And(oracle.Pick(c.Generator, c.everything(), c.everything(), repo()), c.NameTerm())
+		query.Root = oracle.And(c.amongRefs(oracle.Pick(c.Generator, c.everything(), c.everything(), repo())), c.NameTerm())
 	}
 	return search{User: c.anyCaller(), Query: query, Export: c.OneIn(8), Request: contract.Search{
 		Limit:        oracle.Pick(c.Generator, 5, 20, 50, 1000),
@@ -151,8 +152,12 @@ func (c client) resume(s search, pages int) search {
 
 func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	if s.Count {
+		by := "repo"
+		if s.Query.Root.HasRefs() {
+			by = "ref"
+		}
 		p.call = c.timed(gateway, c.tokenOf(s.User), callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
-			p.Count, err = caller.CountByRepo(ctx, request.Query)
+			p.Count, err = caller.CountBy(ctx, by, request.Query)
 			return err
 		})
 		return p
@@ -214,6 +219,9 @@ func (c client) closingPass(ctx context.Context) error {
 	}
 	for _, user := range append([]string{admin, anonymous}, c.users...) {
 		all := oracle.Or(c.everything(), oracle.Term(oracle.OpContent, c.header.Namespace))
+		if c.config.Refs {
+			all = oracle.And(all, oracle.Term(oracle.OpRef, "*"))
+		}
 		err := persist(ctx, func() error {
 			p := c.search(c.anyGateway(), search{User: user, Query: oracle.Query{Root: all}, Export: true}, 1).Pages[0]
 			if !p.ok() {

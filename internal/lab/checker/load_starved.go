@@ -23,11 +23,17 @@ func (c client) keepRegrouping(slot int) {
 		first := w.newPush(true)
 		first.Wait = true
 		w.deliver(first)
+		branch := w
+		if c.config.Refs && !w.frozen && c.OneIn(2) {
+			branch = w.newRef(c.Ref())
+			w.shareFate(branch)
+		}
 		for range regroupings {
-			if w.frozen || !c.rest() || w.isOverdue() {
+			if w.frozen || !c.rest() || branch.isOverdue() {
 				break
 			}
-			w.regroup(team)
+			w.regroup(team, branch)
+			w.shareFate(branch)
 		}
 		w.retireInView()
 	}
@@ -35,7 +41,7 @@ func (c client) keepRegrouping(slot int) {
 
 // regroup replaces a commit, names two readers in place of a team, and then moves one of them
 // out of that team and the other into it. Sometimes only the team changes. Only the first could ever read the replaced commit.
-func (w *repoWriter) regroup(team string) {
+func (w *repoWriter) regroup(team string, branch *repoWriter) {
 	order := w.Perm(len(w.users))
 	leaver, joiner := w.users[order[0]], w.users[order[1]]
 	setTeam := func(member string) {
@@ -47,7 +53,7 @@ func (w *repoWriter) regroup(team string) {
 	steps := []func(){
 		func() { setTeam(leaver) },
 		func() { setReaders("team:" + team) },
-		func() { w.deliver(w.newPush(true)) },
+		func() { branch.deliver(branch.newPush(true)) },
 		func() { setReaders("user:"+leaver, "user:"+joiner) },
 		func() { setTeam(joiner) },
 	}
@@ -61,13 +67,13 @@ func (w *repoWriter) regroup(team string) {
 		step()
 	}
 	for _, user := range []string{leaver, joiner} {
-		w.search(w.anyGateway(), w.everyFile(user), 1)
-		w.read(w.anyGateway(), w.anyRead(user, w.name, ""))
+		w.search(w.anyGateway(), branch.everyFile(user), 1)
+		w.read(w.anyGateway(), w.anyRead(user, branch.name, ""))
 	}
 }
 
 func (w *repoWriter) everyFile(user string) search {
-	return search{User: user, Query: oracle.Query{Root: oracle.Term(oracle.OpRepo, w.name)}}
+	return search{User: user, Query: oracle.Query{Root: oracle.Only(w.name)}}
 }
 
 // isOverdue reports whether searches must report the repository's lag.

@@ -42,10 +42,22 @@ type repoWriter struct {
 	// haunted says that a first push, or one without its base, is stray. It could create the repository again after a
 	// deletion, so there is none.
 	haunted bool
+	// refs holds the writers of a repository's refs, each of which has it as its parent.
+	refs   map[string]*repoWriter
+	parent *repoWriter
 }
 
 func (c client) newRepoWriter(slot int) *repoWriter {
-	return &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}}
+	return &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}, refs: map[string]*repoWriter{}}
+}
+
+// addressed returns a write to its repository or ref.
+func (w *repoWriter) addressed(request write) write {
+	request.Repo, request.Name = w.id, w.name
+	if w.parent != nil {
+		request.Parent = w.parent.id
+	}
+	return request
 }
 
 func (c client) keepRepositories(slot int) {
@@ -82,6 +94,10 @@ func (w *repoWriter) setName(name string) {
 }
 
 func (w *repoWriter) step() {
+	if w.config.Refs && !w.frozen && w.OneIn(2) {
+		w.stepOnRef()
+		return
+	}
 	settings := w.newSettings()
 	switch choice := w.IntN(25); {
 	case choice < 2:
@@ -93,9 +109,9 @@ func (w *repoWriter) step() {
 	case choice == 15:
 		w.rename(w.newRepoName())
 	case choice == 16:
-		w.openUp()
+		w.openUp(w)
 	case choice == 24:
-		w.shutOut()
+		w.shutOut(w)
 	case choice < 20 && w.mayAbandon():
 		w.changeMind()
 	default:
@@ -108,6 +124,7 @@ func (w *repoWriter) step() {
 func (w *repoWriter) rename(name string) {
 	if last := w.settle(write{Kind: writePatch, Change: change{Name: &name}}); last.ok() || last.is(http.StatusNotFound) {
 		w.setName(name)
+		w.nameRefs()
 	}
 }
 
@@ -130,8 +147,7 @@ func (c client) someOf(prefix string, names []string) []string {
 
 // settle makes a write that isn't a push, and at once looks whether it holds.
 func (w *repoWriter) settle(request write) *write {
-	request.Repo, request.Name = w.id, w.name
-	last, stray := w.insist(request)
+	last, stray := w.insist(w.addressed(request))
 	if stray {
 		w.freeze()
 	}
@@ -151,12 +167,16 @@ func (w *repoWriter) retire() bool {
 	w.read(w.anyGateway(), read{User: admin, Name: w.name})
 	w.mu.Lock()
 	delete(w.live, w.id)
+	for _, ref := range w.refs {
+		delete(w.live, ref.id)
+	}
 	w.mu.Unlock()
-	if !w.frozen && w.mayAbandon() && w.OneIn(4) {
+	if w.parent == nil && !w.frozen && w.mayAbandon() && w.OneIn(4) {
 		w.walkAway(write{Kind: writePut, Change: w.newSettings()})
 	}
 	last := w.settle(write{Kind: writeDelete})
-	return last.ok() && !w.frozen
+	isGone := last.ok() || w.parent != nil && last.is(http.StatusNotFound)
+	return isGone && !w.frozen
 }
 
 func (w *repoWriter) push() {
@@ -255,7 +275,10 @@ func (w *repoWriter) newPush(full bool) write {
 	}
 	changes[markerPath] = contract.File{Path: markerPath, Content: "// " + push.Commit + "\n"}
 
-	request := write{Kind: writePush, Repo: w.id, Name: w.name, Push: push, Wait: w.OneIn(5) && !w.config.Starved}
+	if w.config.Refs && w.parent == nil {
+		push.Branch = oracle.DefaultBranch
+	}
+	request := w.addressed(write{Kind: writePush, Push: push, Wait: w.OneIn(5) && !w.config.Starved})
 	tree := maps.Clone(old)
 	if push.Full {
 		clear(tree)

@@ -30,7 +30,7 @@ import (
 )
 
 // recordVersion is the version that is written. Each one only adds fields, so older records read as they are.
-const recordVersion = 3
+const recordVersion = 4
 
 // event is one line of a record. Exactly one field is set.
 type event struct {
@@ -124,7 +124,9 @@ type write struct {
 	Kind string `json:"kind"`
 	// Repo numbers the repository that the client meant. It lasts through renames, and a later
 	// repository of the same name has another.
-	Repo    int             `json:"repo,omitempty"`
+	Repo int `json:"repo,omitempty"`
+	// Parent is set if that is a ref, and numbers its repository. Name is then its long name.
+	Parent  int             `json:"parent,omitempty"`
 	Name    string          `json:"name"` // of the repository, the team or the user
 	Change  change          `json:"change,omitzero"`
 	Members []string        `json:"members,omitempty"`

@@ -116,6 +116,9 @@ func (r *Report) tallyWrite(w *write) {
 	if w.PushOnly && w.ok() {
 		r.Checked["push with a push token"]++
 	}
+	if w.Parent != 0 && w.ok() {
+		r.Checked[w.Kind+" of a ref"]++
+	}
 	r.tallyCall(w.Kind, w.call)
 }
 
@@ -141,6 +144,11 @@ func (r *Report) tallySearch(h *history, s *search) {
 		}
 		for _, result := range p.Answer.Results {
 			r.Checked["location"] += len(result.Locations)
+			for _, location := range result.Locations {
+				if location.Ref != "" {
+					r.Checked["location in a ref"]++
+				}
+			}
 		}
 		if !s.Export && s.Query.Name() != "" {
 			r.Checked["ranked result"] += len(p.Answer.Results)

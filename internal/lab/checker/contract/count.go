@@ -15,13 +15,13 @@ type Count struct {
 	High *int `json:"high,omitempty"`
 }
 
-// Group is one repository's part of a Count.
+// Group is one repository's or ref's part of a Count.
 type Group struct {
 	Name  string `json:"name"`
 	Files int    `json:"files"`
 }
 
-// CountByRepo counts the locations that match.
-func (c *Client) CountByRepo(ctx context.Context, query string) (*Count, error) {
-	return decode[Count](c.JSON(ctx, http.MethodPost, "/api/v1/count", map[string]string{"query": query, "by": "repo"}))
+// CountBy counts the locations that match, by "repo" or "ref".
+func (c *Client) CountBy(ctx context.Context, by, query string) (*Count, error) {
+	return decode[Count](c.JSON(ctx, http.MethodPost, "/api/v1/count", map[string]string{"query": query, "by": by}))
 }

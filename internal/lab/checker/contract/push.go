@@ -13,6 +13,7 @@ import (
 // Push is a commit's files, or its changes to Base.
 type Push struct {
 	Repo   string  `json:"repo"`
+	Branch string  `json:"branch,omitempty"`
 	Commit string  `json:"commit"`
 	Base   *string `json:"base,omitempty"`
 	Full   bool    `json:"full"`

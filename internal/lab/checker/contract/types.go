@@ -185,6 +185,7 @@ type Result struct {
 // Location is a place where a content is found.
 type Location struct {
 	Repo       string `json:"repo"`
+	Ref        string `json:"ref,omitempty"`
 	Commit     string `json:"commit"`
 	Path       string `json:"path"`
 	PathBase64 string `json:"path_base64,omitempty"`

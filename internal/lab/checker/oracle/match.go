@@ -12,6 +12,7 @@ import (
 
 // Doc is a file at one location.
 type Doc struct {
+	// Repo is a repository's name, or the long name of one of its refs.
 	Repo, Path     string
 	Fork, Archived bool
 	Text           *Text
@@ -46,7 +47,11 @@ func Compile(query Query) (*Matcher, error) {
 		flags = "(?m)"
 	}
 	var err error
-	m.root, err = m.compile(query.Root, flags, true)
+	root := query.Root
+	if !root.HasRefs() {
+		root = And(Term(OpRef, "HEAD"), root)
+	}
+	m.root, err = m.compile(root, flags, true)
 	return m, err
 }
 
@@ -65,6 +70,8 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 		source, c.wholeText = node.Value, spansLines(node.Value)
 	case node.Op == OpSymbol:
 		source = "^" + source + "$"
+	case node.isRef():
+		source = refSource(node)
 	case node.Op == OpGlob:
 		source = globSource(node.Value)
 	}
@@ -144,10 +151,15 @@ func (m *Matcher) Matches(doc Doc) bool {
 	return m.root.eval(func(term *compiled) truth { return truthOf(term.holds(doc)) }) == yes
 }
 
-// Admits reports whether the query's repo: and org: terms leave this repository a chance.
-func (m *Matcher) Admits(repo string) bool {
+// Admits reports whether the query's repo:, org: and ref: terms leave a default branch or a ref a chance.
+func (m *Matcher) Admits(name string) bool { return m.admits(name, true) }
+
+// AdmitsSomeOf reports whether its repo: and org: terms alone do.
+func (m *Matcher) AdmitsSomeOf(repo string) bool { return m.admits(repo, false) }
+
+func (m *Matcher) admits(repo string, byRefs bool) bool {
 	return m.root.eval(func(term *compiled) truth {
-		if term.Op == OpRepo || term.Op == OpOrg {
+		if term.Op == OpRepo || term.Op == OpOrg || byRefs && term.isRef() {
 			return truthOf(term.holds(Doc{Repo: repo}))
 		}
 		return maybe
@@ -155,7 +167,10 @@ func (m *Matcher) Admits(repo string) bool {
 }
 
 func (c *compiled) holds(doc Doc) bool {
+	repo, ref := splitName(doc.Repo)
 	switch c.Op {
+	case OpRef, OpBranch:
+		return c.pattern.MatchString(ref)
 	case OpText:
 		return c.pattern.MatchString(doc.Path) || c.inContent(doc.Text)
 	case OpContent:
@@ -165,7 +180,7 @@ func (c *compiled) holds(doc Doc) bool {
 	case OpPath, OpGlob:
 		return c.pattern.MatchString(doc.Path)
 	case OpRepo:
-		return strings.EqualFold(doc.Repo, c.Value)
+		return strings.EqualFold(repo, c.Value)
 	case OpOrg:
 		owner, _, _ := strings.Cut(doc.Repo, "/")
 		return strings.EqualFold(owner, c.Value)

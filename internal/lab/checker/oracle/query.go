@@ -26,6 +26,8 @@ const (
 	OpGlob     Op = "glob"
 	OpRepo     Op = "repo"
 	OpOrg      Op = "org"
+	OpRef      Op = "ref"
+	OpBranch   Op = "branch"
 	OpLanguage Op = "language"
 	OpIs       Op = "is"
 )
@@ -37,7 +39,7 @@ type Node struct {
 	Value string `json:"value,omitempty"`
 	Regex bool   `json:"regex,omitempty"`
 	// Variant prints the node in its other spelling: AND for a space, - for NOT, quotes that aren't
-	// needed, user: for org:, lang: for language:.
+	// needed, user: for org:, rev: for ref:, lang: for language:.
 	Variant bool `json:"variant,omitempty"`
 }
 
@@ -92,6 +94,8 @@ func (n Node) String() string {
 		return "path:" + n.Value
 	case OpOrg:
 		return n.spelling("org:", "user:") + n.Value
+	case OpRef:
+		return n.spelling("ref:", "rev:") + n.Value
 	case OpLanguage:
 		return n.spelling("language:", "lang:") + n.Value
 	default:
