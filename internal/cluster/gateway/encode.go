@@ -73,7 +73,7 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 }
 
 func (e *encoder) beginFile(f *api.ExportFile) {
-	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
+	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
 	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
 	e.b = append(e.b, `,"lines":[`...)
 	e.items = 0
@@ -90,6 +90,9 @@ func (e *encoder) endFile(f *api.ExportFile) {
 
 func appendLocation(b []byte, l *api.Location) []byte {
 	b = appendString(append(b, `{"repo":`...), &l.Repo)
+	if l.Ref != "" {
+		b = appendString(append(b, `,"ref":`...), &l.Ref)
+	}
 	b = appendString(append(b, `,"commit":`...), &l.Commit)
 	b = appendString(append(b, `,"path":`...), &l.Path)
 	if len(l.PathBase64) > 0 {
