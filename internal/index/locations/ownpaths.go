@@ -15,9 +15,12 @@ type ownPaths struct {
 	*privatePaths
 	// lines are those of the sieve that are in sight.
 	lines segment.Subset
-	// found has the positions of each query that the request has asked.
-	found map[*segment.Query]*segment.Subset
+	// found has the positions of each query that the request has asked, if the lines are worthKeeping.
+	found map[*segment.Query]segment.Iterator
 }
+
+// Fewer lines than worthKeeping are sifted again in less time than it takes to make a map.
+const worthKeeping = 128
 
 // privatePaths is the part that all callers share.
 type privatePaths struct {
@@ -70,15 +73,19 @@ func (o *ownPaths) withPath(q *segment.Query, sc *segment.Scratch) segment.Itera
 	if found, ok := o.found[q]; ok {
 		return found
 	}
-	found := new(o.noPositions.Fork(sc))
+	positions := o.noPositions.Fork(sc)
 	o.sieve.Sift(q, &o.lines, sc, func(lines []uint32) {
 		for i, line := range lines {
 			lines[i] = o.positions[line]
 		}
-		found.AddAll(lines)
+		positions.AddAll(lines)
 	})
+	found := iteratorOf(positions)
+	if o.lines.Estimate() < worthKeeping {
+		return found
+	}
 	if o.found == nil {
-		o.found = map[*segment.Query]*segment.Subset{}
+		o.found = map[*segment.Query]segment.Iterator{}
 	}
 	o.found[q] = found
 	return found

@@ -23,6 +23,9 @@ func (r *Run) PathIndex() *segment.Segment { return r.pathIndex }
 
 // WithPath returns a superset of the positions in a sight whose path satisfies a plan. It has none that is out of sight.
 func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) segment.Iterator {
+	if r.fewPaths != nil {
+		return r.fewPaths.withPath(v, q, scratch)
+	}
 	if r.pathIndex == nil {
 		return r.Seen(v)
 	}

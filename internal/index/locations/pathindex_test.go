@@ -49,6 +49,15 @@ func TestPathsAreFoundAtJustThePositionsInSight(t *testing.T) {
 	}
 }
 
+func TestARunWithoutAnIndexOfPathsStillRulesThemOut(t *testing.T) {
+	r := mustBuild(t, event("docs/manual.md", 1, access.Public(1, 0), 1), event("src/parser.go", 1, access.Public(1, 0), 1))
+	require.Nil(t, r.PathIndex())
+	for literal, want := range map[string]int{"parser": 1, "absent": 0} {
+		query := segment.Compile(&planner.Plan{Op: planner.Literal, Literal: literal}, false).Rough()
+		require.Equal(t, want, r.WithPath(nil, query, new(segment.Scratch)).Estimate(), literal)
+	}
+}
+
 func TestALongListsSizeCountsOnlyWhatIsInSight(t *testing.T) {
 	sizeBeside := func(live, hidden int) int {
 		var born, died []Event
