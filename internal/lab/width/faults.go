@@ -35,21 +35,22 @@ type fault struct {
 	find func(context.Context, *cluster) (victim, error)
 	// strike may go on until its context ends.
 	strike func(context.Context, *cluster, victim) error
-	// ofGateway says that clients leave the last gateway alone, so that only the others' searches are measured.
-	ofGateway bool
+	// gateways counts the last ones, which it strikes. Clients leave those alone, so that only the others' searches are measured.
+	gateways int
 }
 
 var faults = map[string]fault{
-	"machine-dead":   {find: firstMachine, strike: freeze},
-	"machine-slow":   {find: firstMachine, strike: starve},
-	"pairs-killed":   {find: firstPairs, strike: kill},
-	"pairs-dead":     {find: firstPairs, strike: freeze},
-	"gateway-dead":   {find: lastGateway, strike: freeze, ofGateway: true},
-	"gateway-slow":   {find: lastGateway, strike: starve, ofGateway: true},
-	gatewayCut:       {find: lastGateway, strike: cut, ofGateway: true},
-	"gateways-stall": {strike: stallGateways},
-	"leader-dead":    {find: leader, strike: freeze},
-	overload:         {},
+	"machine-dead":     {find: firstMachine, strike: freeze},
+	"machine-slow":     {find: firstMachine, strike: starve},
+	"pairs-killed":     {find: firstPairs, strike: kill},
+	"pairs-dead":       {find: firstPairs, strike: freeze},
+	"gateway-dead":     {find: lastGateway, strike: freeze, gateways: 1},
+	"gateway-slow":     {find: lastGateway, strike: starve, gateways: 1},
+	gatewayCut:         {find: lastGateway, strike: cut, gateways: 1},
+	"gateways-stall":   {strike: stallGateways},
+	"gateways-stutter": {strike: stutterGateways, gateways: stutterers},
+	"leader-dead":      {find: leader, strike: freeze},
+	overload:           {},
 }
 
 // Faults lists what can befall a cluster of stand-ins.
@@ -147,9 +148,20 @@ func starve(ctx context.Context, _ *cluster, v victim) error {
 
 // stallGateways stops each gateway for 50 ms about once a second, as a busy host does.
 func stallGateways(ctx context.Context, c *cluster, _ victim) error {
-	gateways := c.withRole(roleGateway)
-	return load.Each(context.WithoutCancel(ctx), len(gateways), slices.Values(gateways), func(_ context.Context, p local.Process) error {
-		return stall(ctx, p, 50*time.Millisecond, time.Second)
+	return stallEach(ctx, c.withRole(roleGateway), 50*time.Millisecond, time.Second)
+}
+
+// stutterers is how many of eight real gateways often lost much of their CPU to their hosts at once.
+const stutterers = 2
+
+// stutterGateways stops the last gateways for 40% of the time.
+func stutterGateways(ctx context.Context, c *cluster, _ victim) error {
+	return stallEach(ctx, c.withRole(roleGateway)[c.Gateways-stutterers:], 40*time.Millisecond, 60*time.Millisecond)
+}
+
+func stallEach(ctx context.Context, programs []local.Process, length, meanGap time.Duration) error {
+	return load.Each(context.WithoutCancel(ctx), len(programs), slices.Values(programs), func(_ context.Context, p local.Process) error {
+		return stall(ctx, p, length, meanGap)
 	})
 }
 
@@ -173,8 +185,8 @@ const onset = 5 * time.Second
 // playFault plays the traffic before a fault, as it begins, and while it lasts.
 func (c *cluster) playFault(ctx context.Context, player *load.Player, v victim) error {
 	f := faults[c.Fault]
-	if f.ofGateway {
-		others, err := c.connect(c.withRole(roleGateway)[:c.Gateways-1])
+	if f.gateways > 0 {
+		others, err := c.connect(c.withRole(roleGateway)[:c.Gateways-f.gateways])
 		if err != nil {
 			return err
 		}

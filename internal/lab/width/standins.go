@@ -44,8 +44,8 @@ func (s Shape) validate(t *Trial) error {
 		return fmt.Errorf("there must be %d to %d stand-ins", 2*processesPerMachine, mostProcesses)
 	case s.Fault != "" && !slices.Contains(Faults(), s.Fault):
 		return fmt.Errorf("there is no fault %q; choose one of %q", s.Fault, Faults())
-	case faults[s.Fault].ofGateway && s.Gateways == 1:
-		return errors.New("that fault needs a second gateway")
+	case s.Gateways <= faults[s.Fault].gateways:
+		return fmt.Errorf("that fault needs at least %d gateways", faults[s.Fault].gateways+1)
 	}
 	return nil
 }
