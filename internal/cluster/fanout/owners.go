@@ -35,7 +35,8 @@ type Owners struct {
 	self  string
 	probe *sched.Probe
 	dial  func(address string) wire.RangesClient
-	// races bounds the parts that are run here as well because their owners are late. Each request earns for it.
+	// races bounds the parts that are run here as well because their owners are late. One request in ten may have a race
+	// in vain. A race that beats its owner costs only that part's share of the request, so those add at most a tenth to the shards' calls.
 	races hedge.Budget
 	// roster is nil before the first List.
 	roster atomic.Pointer[roster]
@@ -106,6 +107,15 @@ func (o *Owners) Delay() time.Duration {
 	return max(own, waits[(len(waits)-1)/2])
 }
 
+// Bypasses reports whether the gateway at an address has failed or been slow, and so gets no parts from this one.
+func (o *Owners) Bypasses(address string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.gateways, func(other *owner) bool {
+		return other != nil && other.address == address && other.standing.use != inUse
+	})
+}
+
 // judge changes an owner's standing.
 func (o *Owners) judge(judged *owner, event func(*standing)) {
 	o.mu.Lock()
@@ -120,11 +130,21 @@ func (o *Owners) judge(judged *owner, event func(*standing)) {
 
 // judgeBeaten notes that this gateway has done a part sooner than its owner. The part began at a reading of clock.
 func (o *Owners) judgeBeaten(beaten *owner, began time.Duration) {
-	o.judge(beaten, func(s *standing) { s.lose(began, clock(), o.maySpareAnother()) })
+	o.judge(beaten, func(s *standing) {
+		if counted := s.lose(began, clock(), o.maySpareAnother()); !counted {
+			return
+		}
+		// So an owner's losses mount only if it has well over its share of all.
+		for _, other := range o.gateways {
+			if other != nil && other != beaten {
+				other.standing.forgive(1.5 / float64(len(o.gateways)))
+			}
+		}
+	})
 }
 
-// maySpareAnother lets a quarter of the gateways, rounded up, be bypassed as slow. Like the two below, it needs the lock.
-func (o *Owners) maySpareAnother() bool { return 4*o.countWith(bypassedAsSlow) < len(o.gateways) }
+// maySpareAnother lets a third of the gateways, rounded up, be bypassed as slow. Like the two below, it needs the lock.
+func (o *Owners) maySpareAnother() bool { return 3*o.countWith(bypassedAsSlow) < len(o.gateways) }
 
 func (o *Owners) countWith(u use) (owners int) {
 	for _, other := range o.gateways {
@@ -137,10 +157,8 @@ func (o *Owners) countWith(u use) (owners int) {
 
 func (o *Owners) publish() {
 	r := &roster{gateways: o.gateways}
-	for i, other := range o.gateways {
-		if other == nil || other.standing.use == inUse {
-			r.inUse = append(r.inUse, i)
-		}
+	for _, other := range o.gateways {
+		r.inUse = append(r.inUse, other == nil || other.standing.use == inUse)
 	}
 	o.roster.Store(r)
 	bypassedOwners.Set(float64(o.countWith(bypassedAsSlow) + o.countWith(bypassedAsFailed)))

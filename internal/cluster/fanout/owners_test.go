@@ -234,10 +234,11 @@ func (c *wideCluster) lookUp(t *testing.T, s Shards, req *wire.LookupRequest) wi
 	return round
 }
 
-// traffic has the first gateway search every 25 ms, and returns how long each search took. All must be whole.
+const searchesApart = 25 * time.Millisecond
+
+// traffic has the first gateway search again and again, and returns how long each search took. All must be whole.
 func (c *wideCluster) traffic(t *testing.T, length time.Duration) []time.Duration {
-	const apart = 25 * time.Millisecond
-	waits := make([]time.Duration, length/apart)
+	waits := make([]time.Duration, length/searchesApart)
 	var searches sync.WaitGroup
 	for i := range waits {
 		searches.Go(func() {
@@ -245,7 +246,7 @@ func (c *wideCluster) traffic(t *testing.T, length time.Duration) []time.Duratio
 			assert.Len(t, c.search(t, c.gateways[0].Owners, &wire.View{}).answered, len(c.shards))
 			waits[i] = time.Since(began)
 		})
-		time.Sleep(apart)
+		time.Sleep(searchesApart)
 	}
 	searches.Wait()
 	return waits
@@ -416,7 +417,7 @@ func TestOneBriefStallGetsNoOwnerBypassed(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()
 		searcher, stalled := &c.gateways[0], &c.gateways[1]
-		stalled.in.slowBy(longStall / 2)
+		stalled.in.slowBy(50 * time.Millisecond)
 		var searches sync.WaitGroup
 		for range 2 * lossesToBypass {
 			searches.Go(func() { c.search(t, searcher.Owners, &wire.View{}) })

@@ -9,6 +9,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/base/hedge"
 )
 
 const (
@@ -45,6 +47,8 @@ type relay[A response] struct {
 	// lateAfter is zero while that isn't known, since a query that is slow everywhere is left alone.
 	lateAfter atomic.Int64
 	anyEnded  atomic.Bool
+	// refund is what the budget gets back for a race that beats the owner.
+	refund int
 }
 
 // delivery is all that a part brought.
@@ -61,6 +65,7 @@ func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdic
 		r.lateAfter.Store(int64(surelyLatePart))
 	}
 	r.races.Earn(1)
+	r.refund = hedge.CallsPerHedge * (len(portions) - 1) / len(portions)
 	deliveries := make(chan delivery[A], len(portions))
 	for _, p := range portions {
 		go func() { deliveries <- r.deliver(ctx, p) }()
@@ -223,6 +228,7 @@ func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A])
 			}
 		case d := <-own:
 			if p.isAnsweredBy(d.answers[0]) {
+				r.races.Earn(r.refund)
 				r.judgeBeaten(p.owner, r.began)
 			}
 			return d
@@ -242,7 +248,7 @@ func (r *relay[A]) beginTrial(ctx context.Context, p portion) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
 		defer cancel()
 		end := r.try(ctx, p)
-		r.judge(p.owner, func(s *standing) { s.endTrial(end, r.maySpareAnother()) })
+		r.judge(p.owner, func(s *standing) { s.endTrial(end, clock(), r.maySpareAnother()) })
 	}()
 }
 

@@ -3,14 +3,20 @@ package fanout
 import "time"
 
 const (
-	// An owner is bypassed once it has lost lossesToBypass races running, over at least longStall. One brief stall
-	// loses all races that are in flight, and is over by the time that they are counted.
-	lossesToBypass = 3
-	longStall      = 100 * time.Millisecond
+	// An owner is bypassed once it has lossesToBypass races against it. One stall loses all the races that are
+	// in flight, so those whose parts began within sameStall count as one.
+	lossesToBypass = 4
+	sameStall      = 20 * time.Millisecond
+	// So many parts that it delivers make up for one loss. A sound owner loses about one in 100.
+	winsPerLoss = 40
 	// It then gets a trial every trialEvery, and is used again after trialsToReturn good ones running.
 	// One would be too few: a starved gateway is quick whenever it happens to run.
 	trialEvery     = 200 * time.Millisecond
 	trialsToReturn = 5
+	// It returns with lossesOnReturn, since it may have been quick only for lack of work. If it is
+	// bypassed again within relapseRest, it gets no trial for that long.
+	lossesOnReturn = lossesToBypass - 1
+	relapseRest    = 5 * time.Second
 )
 
 // use says whether a gateway sends an owner its parts.
@@ -30,40 +36,46 @@ var useNews = map[use]string{
 
 // standing is one gateway's opinion of an owner. It does no I/O, and reads no clock.
 //
-//	inUse            --loses races running-----> bypassedAsSlow, if it can be spared
+//	inUse            --loses many races--------> bypassedAsSlow, if it can be spared
 //	any              --fails, or falls silent--> bypassedAsFailed
 //	bypassedAsFailed --delivers a trial--------> bypassedAsSlow if it can be spared, and otherwise inUse
 //	bypassedAsSlow   --timely trials running---> inUse
 //
 // The other owners share a bypassed owner's range. Now and then it is sent its part as well, as a trial that nobody waits for.
+//
+// A gateway whose host is busy isn't slow throughout. It stands still for tens of milliseconds, again and again, and is
+// quick in between. So its losses add up over its wins, which wear them off slowly. The other owners' losses do that
+// too, so that only one that is much worse than the rest is bypassed.
 // Few owners that deliver at all can be spared. If many are slow, the cluster is busy, and the rest would be busier still.
 type standing struct {
 	use use
-	// streak counts the races that it has lost running, or while it is bypassed the trials that it has passed.
+	// losses counts the races against it, while it is in use.
+	losses float64
+	// streak counts the trials that it has passed running, while it is bypassed.
 	streak int
-	// These are readings of clock. losingSince is when the first part of a streak of losses began.
-	losingSince, nextTrial time.Duration
+	// These are readings of clock. A loss counts if its part began from countsFrom on.
+	countsFrom, nextTrial, relapsesUntil time.Duration
 }
 
 // win takes a whole answer that came before this gateway's own.
-func (s *standing) win() {
-	if s.use == inUse {
-		s.streak = 0
-	}
-}
+func (s *standing) win() { s.forgive(1.0 / winsPerLoss) }
+
+func (s *standing) forgive(losses float64) { s.losses = max(0, s.losses-losses) }
 
 // lose takes a part of which this gateway did some or all, because the owner hadn't.
-func (s *standing) lose(began, now time.Duration, maySpare bool) {
-	if s.use != inUse {
-		return
+func (s *standing) lose(began, now time.Duration, maySpare bool) (counted bool) {
+	if s.use != inUse || began < s.countsFrom {
+		return false
 	}
-	if s.streak == 0 {
-		s.losingSince = began
+	s.losses, s.countsFrom = min(lossesToBypass, s.losses+1), began+sameStall
+	if s.losses < lossesToBypass || !maySpare {
+		return true
 	}
-	s.streak++
-	if s.streak >= lossesToBypass && now-s.losingSince >= longStall && maySpare {
-		s.use, s.streak = bypassedAsSlow, 0
+	s.use = bypassedAsSlow
+	if now < s.relapsesUntil {
+		s.nextTrial = now + relapseRest
 	}
+	return true
 }
 
 func (s *standing) fail() { s.use, s.streak = bypassedAsFailed, 0 }
@@ -86,7 +98,7 @@ const (
 	deliveredInTime
 )
 
-func (s *standing) endTrial(o trialEnd, maySpare bool) {
+func (s *standing) endTrial(o trialEnd, now time.Duration, maySpare bool) {
 	switch {
 	case s.use == inUse:
 	case o == undelivered:
@@ -101,5 +113,6 @@ func (s *standing) endTrial(o trialEnd, maySpare bool) {
 		s.streak++
 	default:
 		s.use, s.streak = inUse, 0
+		s.losses, s.relapsesUntil = lossesOnReturn, now+relapseRest
 	}
 }
