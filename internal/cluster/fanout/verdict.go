@@ -11,6 +11,8 @@ const (
 	minGiveUpAfter, maxGiveUpAfter = time.Second, pingTimeout / 2
 	// At the deadline, its shards are missing if it has ignored a ping for leastSilence, which fits a search of the default timeout.
 	leastSilence = 500 * time.Millisecond
+	// sharedSilence is enough for replicas that have fallen silent together. It outlasts TCP's resending of a lost packet.
+	sharedSilence = 350 * time.Millisecond
 )
 
 // waits says how long a request waits for a peer that has fallen silent.
@@ -51,11 +53,35 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	switch {
 	case s.waits == briefly:
 		return h.seemsGone()
+	case !slices.ContainsFunc(c.groups, s.mayYetAnswer):
+		return true
 	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
 	default:
 		return s.patience.isIgnored(h, s.giveUpAfter)
 	}
+}
+
+func (s *scatterer[Resp]) mayYetAnswer(g *group) bool {
+	return len(g.shards) > 0 && !s.lostAtOnce(g.route)
+}
+
+// lostAtOnce reports whether all of a route's replicas have fallen silent at about the same time, in a wide cluster.
+//
+// Twins are on different machines, and seldom stall together, so they have more likely lost their power or their network.
+// They hold a small part of the code, and nearly every search would wait for them. A request with a long timeout still does.
+func (s *scatterer[Resp]) lostAtOnce(route *Route) bool {
+	if route.of < wideRoutes || len(route.Peers) < 2 || s.giveUpAfter > minGiveUpAfter {
+		return false
+	}
+	first := route.Peers[0].read().silence
+	for _, peer := range route.Peers {
+		h := peer.read()
+		if !s.patience.isIgnored(h, sharedSilence) || (h.silence-first).Abs() > sharedSilence {
+			return false
+		}
+	}
+	return true
 }
 
 // verdict lists the unanswered shards that aren't known to be missing.
@@ -64,7 +90,7 @@ func (s *scatterer[Resp]) verdict(groups []*group) (v Verdict) {
 		mayServe := func(peer *Peer) bool {
 			return !s.patience.isIgnored(peer.read(), leastSilence) && !slices.Contains(g.declined, peer)
 		}
-		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
+		if s.mayYetAnswer(g) && slices.ContainsFunc(g.route.Peers, mayServe) {
 			v.Late = append(v.Late, g.shards...)
 		}
 	}

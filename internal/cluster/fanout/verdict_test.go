@@ -172,3 +172,39 @@ func TestACountWaitsForAPeerThatFallsSilent(t *testing.T) {
 		require.Equal(t, outcome{nil, 10 * time.Second}, count(t, spread), "though an earlier request has waited in vain")
 	})
 }
+
+func TestOnlyTwinsThatFallSilentTogetherAreSoonMissing(t *testing.T) {
+	const soon = 450 * time.Millisecond
+	bothPause := func(c *wideCluster) { c.strikePair(60, pause) }
+	for name, test := range map[string]struct {
+		strike      func(*wideCluster)
+		shards      int
+		timeout     time.Duration
+		isCutSooner bool
+	}{
+		"a wide search":   {bothPause, 2 * widePairs, roundTime, true},
+		"a narrow search": {bothPause, 64, roundTime, true},
+		"a long timeout":  {bothPause, 2 * widePairs, 10 * time.Second, false},
+		"one after the other": {func(c *wideCluster) {
+			pause(&c.processes[60].way)
+			c.gateways[0].Route(60).Peers[0].ping()
+			time.Sleep(time.Second)
+			pause(&c.processes[61].way)
+		}, 2 * widePairs, roundTime, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble(t, func(t *testing.T) {
+				defer time.Sleep(2 * pingTimeout)
+				c := newWideCluster()
+				test.strike(c)
+				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+				defer cancel()
+				began := time.Now()
+				found, verdict := c.gateways[0].Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards[:test.shards]}, 0)
+				require.Len(t, found.Answered, test.shards-2)
+				require.Empty(t, verdict.Late)
+				require.Equal(t, test.isCutSooner, time.Since(began) < soon, "it took %v", time.Since(began))
+			})
+		})
+	}
+}
