@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	firstCeiling = 1.5
 	// It falls by more for a longer delay, within these bounds.
 	gentlestFall, steepestFall, rise = 0.95, 0.85, 1.03
-	// leastRate is less than a gateway with one core can do in the widest cluster.
-	leastRate = 30
+	// leastRatePerCore is less than a core can do in the widest cluster. A gateway with over ownCores likely shares them with other roles.
+	leastRatePerCore, ownCores = 30, 4
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
 	fewestDelays = 3
 	// The bound is lifted once it is unusedBy times what is asked for.
@@ -59,6 +60,9 @@ type intake struct {
 // Watch has the queue hold new searches back while delay is long. That says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
 
+// leastRate is too little to be what fills a gateway's cores. If they are slow all the same, as when their host takes them away for a moment, refusals wouldn't help.
+func leastRate() float64 { return float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0))) }
+
 func (in *intake) hasTurn(now time.Time) bool { return in.turns == nil || in.turns.TokensAt(now) >= 1 }
 
 func (in *intake) take(now time.Time) {
@@ -85,7 +89,7 @@ func (in *intake) observe(delay time.Duration, now time.Time) {
 	if in.turns == nil {
 		return
 	}
-	perSecond := max(leastRate, in.ceiling*float64(toleratedDelay)/float64(max(toleratedDelay, delay)))
+	perSecond := max(leastRate(), in.ceiling*float64(toleratedDelay)/float64(max(toleratedDelay, delay)))
 	in.turns.SetLimitAt(now, rate.Limit(perSecond))
 	in.turns.SetBurstAt(now, fewestDelays+int(perSecond*toleratedDelay.Seconds()))
 }
@@ -100,13 +104,13 @@ func (in *intake) endStep(now time.Time) {
 	pushesGiveWay := in.pushes.endStep(median, lasted, now)
 	switch {
 	case in.turns == nil && pushesGiveWay:
-	case in.turns == nil && overloaded && used > leastRate:
+	case in.turns == nil && overloaded && used > leastRate():
 		in.ceiling = firstCeiling * used
 		in.turns = rate.NewLimiter(rate.Limit(in.ceiling), fewestDelays)
 	case in.turns == nil:
 	case overloaded:
 		fall := max(steepestFall, min(gentlestFall, math.Cbrt(float64(toleratedDelay)/float64(median))))
-		in.ceiling = max(leastRate, fall*in.ceiling)
+		in.ceiling = max(leastRate(), fall*in.ceiling)
 	default:
 		in.ceiling *= math.Pow(rise, float64(lasted)/float64(intakeStep))
 		if in.ceiling > unusedBy*asked {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -106,5 +107,15 @@ func TestTheShardsTimeChangesNoRefusalAtTheIntake(t *testing.T) {
 		_, refusals := g.offer(t, "user", 2000, capacity*9/10, 3)
 		require.Empty(t, refusals)
 		require.Equal(t, math.Inf(1), g.queue.State().Intake)
+	})
+}
+
+func TestAGatewayThatStuttersRefusesNoneOfAFewSearches(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(ownCores))
+	synctest.Test(t, func(t *testing.T) {
+		g := newModelGateway(10 * time.Millisecond)
+		g.queue.Watch(func() time.Duration { return 4 * toleratedDelay })
+		_, refusals := g.offer(t, "user", 2000, 2*leastRatePerCore, 3)
+		require.Empty(t, refusals)
 	})
 }
