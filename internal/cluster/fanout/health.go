@@ -41,7 +41,8 @@ const (
 // the catalog agrees that this one is down.
 //
 // A ping that fails ends the state silent, or a peer that has been restarted would never be asked first again. The
-// silence of a peer that is down goes on from one ping to the next, since the catalog will say when it is back.
+// silence of a peer that is down goes on from one ping to the next, since the catalog will say when it is back. So does a
+// silence that some request is waiting out, which would otherwise have to begin its wait again.
 type health struct {
 	state state
 	// These are readings of clock: when it last said anything, and until when its last failure counts.

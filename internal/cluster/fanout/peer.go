@@ -64,6 +64,8 @@ type monitor struct {
 	// askNothing makes a call that takes the process no work.
 	askNothing func(context.Context) error
 	hearing    atomic.Pointer[hearing]
+	// pingWanted is the reading of clock at which ping was last called.
+	pingWanted atomic.Int64
 
 	mu     sync.Mutex
 	health health
@@ -88,6 +90,7 @@ func (m *monitor) time(took time.Duration) { m.update(func(h *health) { h.time(t
 
 // ping tells a process that is gone or stalled from one that is busy with a long query.
 func (m *monitor) ping() {
+	m.pingWanted.Store(int64(clock()))
 	m.update(func(h *health) {
 		if h.beginPing() {
 			go m.awaitPing()
@@ -98,7 +101,7 @@ func (m *monitor) ping() {
 // awaitPing sends a ping, and ticks until it ends. A ticker drops the ticks that nobody takes.
 func (m *monitor) awaitPing() {
 	ended := make(chan error)
-	go func() { ended <- m.sendPing() }()
+	go func() { ended <- m.pingWhileWanted() }()
 	ticker := time.NewTicker(silenceTick)
 	defer ticker.Stop()
 	for {
@@ -109,6 +112,19 @@ func (m *monitor) awaitPing() {
 		case <-ticker.C:
 			hearsOthers := m.read().state == silent && m.hearing.Load().hearsOthers()
 			m.update(func(h *health) { h.tick(hearsOthers) })
+		}
+	}
+}
+
+// pingWhileWanted follows a ping that has timed out with another, if requests still ask for one.
+func (m *monitor) pingWhileWanted() error {
+	for {
+		began := clock()
+		err := m.sendPing()
+		timedOut := err != nil && clock()-began >= pingTimeout
+		isWanted := clock()-time.Duration(m.pingWanted.Load()) <= pingAfter
+		if !timedOut || !isWanted || m.read().state != silent {
+			return err
 		}
 	}
 }

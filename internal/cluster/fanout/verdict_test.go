@@ -208,3 +208,15 @@ func TestOnlyTwinsThatFallSilentTogetherAreSoonMissing(t *testing.T) {
 		})
 	}
 }
+
+// The catalog doesn't call them down if only this gateway can't reach them.
+func TestALastingSilenceIsWaitedOutOnlyOnce(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		defer time.Sleep(pingTimeout)
+		spread, _ := over(&fake{takes: paused}, &fake{takes: paused})
+		search(t, spread)
+		for began := time.Now(); time.Since(began) < 3*pingTimeout; {
+			require.Less(t, search(t, spread).took, pingAfter)
+		}
+	})
+}
