@@ -148,6 +148,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Ingester = ingest.New(ingest.Config{
 		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
 		PackerAt:  func(peer string) wire.PackerClient { return wire.NewPackerClient(p.Pool.Conn(peer)) },
+		IsSlow:    owners.Bypasses,
 		AwaitIdle: idler.Await, AwaitSearches: cfg.Queue.AwaitPushTurn,
 	})
 	wire.RegisterPackerServer(p.Server, cfg.Ingester.Packer())

@@ -55,6 +55,8 @@ type Config struct {
 	Holder string
 	// PackerAt reaches another gateway. Only an Ingester that is given ListGateways needs it.
 	PackerAt func(address string) wire.PackerClient
+	// IsSlow, if set, reports whether searches avoid another gateway. That one has no time to pack for others.
+	IsSlow func(address string) bool
 	// AwaitIdle, if set, is a sched.Idler's Await, by which pushes give way to searches.
 	AwaitIdle func()
 	// AwaitSearches, if set, is an admit.Queue's AwaitPushTurn.
@@ -86,7 +88,7 @@ func New(cfg Config) *Ingester {
 	}
 	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
 	in.lookups = &sharedLookups{blobs: cfg.Blobs}
-	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, store: cfg.Store, avoided: map[string]time.Time{}}
+	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, store: cfg.Store, isSlow: cfg.IsSlow, avoided: map[string]time.Time{}}
 	in.groups.leastInterval = in.packers.leastInterval
 	in.groups.store = func(ctx context.Context, group []*part) error { return in.store(ctx, group, false) }
 	in.prover = storeproof.New(cfg.Store)

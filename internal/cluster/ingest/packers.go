@@ -42,9 +42,10 @@ const (
 // count only splits the runs, so those who differ still mostly choose the same. A part that its packer fails to store is stored
 // here, and the next gateway of the run stands in. The push lands only through its own gateway, and the leader looks for its objects as ever.
 type packers struct {
-	self  string
-	dial  func(address string) wire.PackerClient
-	store objstore.Store
+	self   string
+	dial   func(address string) wire.PackerClient
+	store  objstore.Store
+	isSlow func(address string) bool
 	// tests holds those that are under way, so that all who ask at once share one.
 	tests singleflight.Group
 
@@ -95,6 +96,9 @@ func (p *packers) choose(bytes int, marker *wire.StoreMarker) string {
 	run := own * count / all
 	first := int(math.Ceil(float64(run*all) / float64(count)))
 	for _, address := range p.gateways[first:own] {
+		if p.isSlow != nil && p.isSlow(address) {
+			continue
+		}
 		nextTest, isAvoided := p.avoided[address]
 		if !isAvoided {
 			return address

@@ -215,6 +215,15 @@ func TestMorePackersShareMoreBytes(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatSearchesAvoidPacksForNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		packers := newFleet(t, 16).gateways[7].packers
+		require.Equal(t, "gateway04", packers.choose(1, nil))
+		packers.isSlow = func(address string) bool { return address == "gateway04" }
+		require.Equal(t, "gateway05", packers.choose(1, nil))
+	})
+}
+
 func TestAPackerWithNoRoomLeavesAPushToItsOwnGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 8)
