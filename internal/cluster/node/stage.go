@@ -128,6 +128,13 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		if len(unread.unsettled()) == 0 {
 			return nil
 		}
+		if lane == r.feed.smallLane {
+			leave, err := r.feed.crowds.admit(ctx, r.owned(shares))
+			if err != nil {
+				return err
+			}
+			defer leave()
+		}
 		if err := lane.Acquire(ctx, weight); err != nil {
 			return err
 		}
@@ -160,6 +167,14 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		}
 		r.endShare(s.staging, isLast)
 	}
+}
+
+func (r *replica) owned(shares []share) []ownedPush {
+	table, pushes := r.feed.table, make([]ownedPush, len(shares))
+	for i, s := range shares {
+		pushes[i] = ownedPush{table.Owner(table.Word(s.push.Repo, table.Epoch())), s.push.Seq}
+	}
+	return pushes
 }
 
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
