@@ -66,6 +66,8 @@ func (p *push) release() {
 }
 
 func (p *push) admitSmall(ctx context.Context) (*chunk, error) {
+	p.turn.keep()
+	defer p.turn.renew()
 	if err := p.openLines(ctx); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ const (
 	turnsPerCore = 32
 	// mostTurns let thousands of pushes a second begin. With more, a flood waits in memory with its bodies read, and not in line.
 	mostTurns = 128
-	// longestTurn ends the turn of a push that waits for its client or the store, and not for a core.
+	// longestTurn ends the turn of a push that waits for its client or the store.
 	longestTurn = 100 * time.Millisecond
 	// A chunk of a large push is as much work as pushesPerChunk usual ones.
 	pushesPerChunk = 4
@@ -74,13 +74,17 @@ func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *bud
 	}
 }
 
-// turn lets a push begin. It ends by itself after longestTurn, unless the push has come to wait for a core by then.
+// turn lets a push begin. It ends by itself after longestTurn, but not while the push waits for memory or a core.
+// Otherwise the whole line would come to wait for those, each push with its body read.
 type turn struct {
 	overdue *time.Timer
 	release func()
 }
 
 func (t turn) keep() { t.overdue.Stop() }
+
+// renew undoes keep.
+func (t turn) renew() { t.overdue.Reset(longestTurn) }
 
 // end may be called again.
 func (t turn) end() {

@@ -20,7 +20,8 @@ const (
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
-	groupWrites = 4
+	// A full group can grow no further, and an import needs more of them under way. The memory of small pushes holds about fullGroupWrites.
+	groupWrites, fullGroupWrites = 4, 12
 	// peakMemory is how long a peak of concurrent pushes is remembered. Until then, later
 	// pushes wait for others to join their group.
 	peakMemory = time.Second
@@ -39,7 +40,7 @@ type grouper struct {
 
 	mu   sync.Mutex
 	open *group
-	// due holds the groups that wait for one of groupWrites, oldest first. The last may still be open.
+	// due holds the groups that wait for others to be stored, oldest first. The last may still be open.
 	due     []*group
 	writing int
 	// closed is when the last group was, and lastWrite how long the last one took to store.
@@ -59,6 +60,16 @@ type group struct {
 	// err is set before stored is closed.
 	stored chan struct{}
 	err    error
+}
+
+func (g *group) isFull() bool { return g.bytes >= groupBytes }
+
+// mostWrites returns how many groups may be being stored, with this one.
+func (g *group) mostWrites() int {
+	if g.isFull() {
+		return fullGroupWrites
+	}
+	return groupWrites
 }
 
 // await returns once the group is stored.
@@ -96,7 +107,7 @@ func (g *grouper) add(p *part) *group {
 	if len(joined.parts) < fullMembers {
 		wait = max(wait, g.nextSmall.Sub(now))
 	}
-	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
+	if wait <= 0 || len(joined.parts) >= g.peak || joined.isFull() {
 		g.close(joined)
 	} else if len(joined.parts) == 1 || len(joined.parts) == fullMembers {
 		time.AfterFunc(wait, func() {
@@ -124,7 +135,7 @@ func (g *grouper) close(ready *group) {
 		ready.isDue = true
 		g.due = append(g.due, ready)
 	}
-	if g.open == ready && ready.bytes >= groupBytes {
+	if g.open == ready && ready.isFull() {
 		g.open = nil
 	}
 	g.write()
@@ -132,7 +143,7 @@ func (g *grouper) close(ready *group) {
 
 // write starts storing the oldest due group, if there is room. The caller holds mu.
 func (g *grouper) write() {
-	if len(g.due) == 0 || g.writing == groupWrites {
+	if len(g.due) == 0 || g.writing >= g.due[0].mostWrites() {
 		return
 	}
 	next := g.due[0]
