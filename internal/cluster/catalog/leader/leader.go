@@ -50,8 +50,8 @@ type Leader struct {
 	roster                  roster
 	feeders                 map[string]time.Time // by address: when it last called
 	pins                    map[pin]time.Time
-	unlogged                []uint64             // the snapshots that exports have pinned since the last entry
-	ready                   map[uint64]time.Time // by push: when one replica of each shard had staged it
+	unlogged                []uint64            // the snapshots that exports have pinned since the last entry
+	waits                   map[uint64]pushWait // by push
 	lastPlan                time.Time
 	// lastOutage is when over half of the machines were last seen to be down.
 	lastOutage time.Time
@@ -108,7 +108,7 @@ func (l *Leader) markBefore(now time.Time, age time.Duration) mark {
 func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
-	l.pins, l.ready = map[pin]time.Time{}, map[uint64]time.Time{}
+	l.pins, l.waits = map[pin]time.Time{}, nil
 	l.unlogged = nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {

@@ -26,27 +26,56 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 	if s.roster.placed.Len() == 0 {
 		return nil
 	}
-	ready := map[uint64]time.Time{}
+	waits := make(map[uint64]pushWait, len(s.waits))
 	for _, queue := range pending {
 		for _, push := range queue {
-			progress := s.progress(push)
-			if progress == unstaged {
-				break
-			}
-			first, seen := s.ready[push.Push.Seq]
-			if !seen {
-				first = s.now
-			}
-			ready[push.Push.Seq] = first
-			if s.now.Sub(first) < progress.grace(first.Sub(push.Since)) {
+			wait, isOver := s.review(push, s.waits[push.Push.Seq])
+			waits[push.Push.Seq] = wait
+			if !isOver {
 				break
 			}
 			seqs = append(seqs, push.Push.Seq)
 		}
 	}
-	s.ready = ready
+	s.waits = waits
 	slices.Sort(seqs)
 	return seqs
+}
+
+// pushWait is what the last decision found of a pending push.
+type pushWait struct {
+	// ready is when one replica of each shard had staged it, or zero.
+	ready time.Time
+	// slowest is the index of one of its shards that held it back. That usually still does, so the next look begins and ends there.
+	// An import has ten thousand pushes pending, and looking at all of their shards would take the leader's whole core.
+	slowest int
+}
+
+// review returns a push's wait as it is now, and whether that is over.
+func (s *survey) review(push *state.Pending, wait pushWait) (_ pushWait, isOver bool) {
+	least, first := staged, wait.slowest
+	for step := range push.Shards {
+		i := (first + step) % len(push.Shards)
+		progress := s.progress(push, push.Shards[i])
+		if progress >= least {
+			continue
+		}
+		least, wait.slowest = progress, i
+		if progress == unstaged {
+			return pushWait{slowest: i}, false
+		}
+		if !wait.ready.IsZero() && s.isWithinGrace(push, wait, progress) {
+			return wait, false
+		}
+	}
+	if wait.ready.IsZero() {
+		wait.ready = s.now
+	}
+	return wait, !s.isWithinGrace(push, wait, least)
+}
+
+func (s *survey) isWithinGrace(push *state.Pending, wait pushWait, progress staging) bool {
+	return s.now.Sub(wait.ready) < progress.grace(wait.ready.Sub(push.Since))
 }
 
 // staging is how far the in-sync replicas have got with a push. A lower one holds it back for longer.
@@ -70,29 +99,24 @@ func (progress staging) grace(took time.Duration) time.Duration {
 	return 0
 }
 
-// progress returns the least that any of a push's shards has made. One with no
+// progress returns the least that any shard has made with one of a push's slices. One with no
 // replica in sync is missing anyway, and holds nothing back unless it is catching up.
-func (s *survey) progress(push *state.Pending) staging {
-	least, live, serving := staged, s.synced.Span(), s.meta.Cluster.Serving()
-	for _, sliced := range push.Shards {
-		for shard := range live.Relatives(sliced) {
-			replicas := s.synced.At(shard).reports
-			if !serving.Has(shard) {
-				least = min(least, progressAside(replicas, push))
-				continue
-			}
-			if len(replicas) == 0 {
-				replicas = s.catchingUp(shard)
-			}
-			progress := progressOn(replicas, push)
-			if progress == twinUnderWay && s.awaitsOnlyReturns(shard, push) {
-				progress = twinHindered
-			}
-			least = min(least, progress)
-			if least == unstaged {
-				return unstaged
-			}
+func (s *survey) progress(push *state.Pending, sliced uint32) staging {
+	least, serving := staged, s.meta.Cluster.Serving()
+	for shard := range s.synced.Span().Relatives(sliced) {
+		replicas := s.synced.At(shard).reports
+		if !serving.Has(shard) {
+			least = min(least, progressAside(replicas, push))
+			continue
 		}
+		if len(replicas) == 0 {
+			replicas = s.catchingUp(shard)
+		}
+		progress := progressOn(replicas, push)
+		if progress == twinUnderWay && s.awaitsOnlyReturns(shard, push) {
+			progress = twinHindered
+		}
+		least = min(least, progress)
 	}
 	return least
 }

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +21,37 @@ func TestAReportIsAWatermarkWithExceptions(t *testing.T) {
 		require.Equal(t, want, stateOf(report, push), seq)
 	}
 	require.True(t, isAtWork(&wire.ReplicaReport{UnderWayFrom: 3}))
+}
+
+// BenchmarkBacklog times a decision in an import. Three seconds of pushes are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
+func BenchmarkBacklog(b *testing.B) {
+	const pushes, shards, touched = 10_000, 2000, 60
+	f := newFarm(b, shards, 2)
+	f.add(slices.Repeat([]int{1}, 1000)...)
+	f.settle(2)
+	s := &survey{Leader: f.leader, now: f.now, meta: f.meta}
+	s.findInSync()
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, shard := range s.synced.All() {
+		for _, report := range shard.reports {
+			report.UnderWayFrom = pushes
+			if random.IntN(20) == 0 {
+				report.UnderWayFrom = 1
+			}
+			report.Pushes = map[uint64]wire.PushState{random.Uint64N(pushes): wire.PushState_UNDER_WAY}
+		}
+	}
+	pending := map[uint32][]*state.Pending{}
+	for repo := range uint32(pushes) {
+		push := &state.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: uint64(repo) + 1}}, Since: f.now}
+		for range touched {
+			push.Shards = append(push.Shards, random.Uint32N(shards))
+		}
+		pending[repo] = []*state.Pending{push}
+	}
+	for b.Loop() {
+		for _, seq := range s.publishable(pending) {
+			delete(pending, uint32(seq-1))
+		}
+	}
 }
