@@ -3909,7 +3909,7 @@ type ReplicaReport struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// It has staged each push accepted up to received, except as the next two say.
 	Received uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
-	// By their sequence numbers, the pending pushes that aren't simply staged.
+	// By their sequence numbers, the pending pushes that aren't as under_way_from says.
 	Pushes map[uint64]PushState `protobuf:"bytes,43,rep,name=pushes,proto3" json:"pushes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=spur.PushState"`
 	// If not zero, the pushes from this one on are UNDER_WAY, except as pushes says. So a backlog makes no report longer.
 	UnderWayFrom uint64 `protobuf:"varint,44,opt,name=under_way_from,json=underWayFrom,proto3" json:"under_way_from,omitempty"`

@@ -206,32 +206,29 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	return nil
 }
 
-// pushStates returns ReplicaReport.pushes and under_way_from. Pushes are staged in about their order, so few are exceptions. The caller holds mu.
+// pushStates returns ReplicaReport.pushes and under_way_from. The caller holds mu.
 func (r *replica) pushStates() (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
 	if len(r.pending)+len(r.unstaged) == 0 {
 		return nil, 0
 	}
-	exceptions = map[uint64]wire.PushState{}
-	var lastStaged uint64
-	for seq, s := range r.pending {
-		if s.lacks.Load() {
-			exceptions[seq] = wire.PushState_LACKS_CONTENT
-		}
-		if r.unstaged[seq] == nil {
-			lastStaged = max(lastStaged, seq)
-		}
-	}
+	all := make([]pushState, 0, len(r.pending))
 	for seq, s := range r.unstaged {
+		state := wire.PushState_UNDER_WAY
+		if s.failing.Load() {
+			state = wire.PushState_FAILING
+		}
+		all = append(all, pushState{seq, state})
+	}
+	for seq, s := range r.pending {
 		switch {
-		case s.failing.Load():
-			exceptions[seq] = wire.PushState_FAILING
-		case seq < lastStaged || s.lacks.Load():
-			exceptions[seq] = wire.PushState_UNDER_WAY
+		case r.unstaged[seq] != nil:
+		case s.lacks.Load():
+			all = append(all, pushState{seq, wire.PushState_LACKS_CONTENT})
 		default:
-			underWayFrom = min(seq, cmp.Or(underWayFrom, seq))
+			all = append(all, pushState{seq, wire.PushState_STAGED})
 		}
 	}
-	return exceptions, underWayFrom
+	return asWatermark(all)
 }
 
 func (r *replica) finish(s *staging) {
