@@ -45,11 +45,11 @@ func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire
 	for _, e := range unclassified {
 		p.awaited[e.Blob] = true
 	}
+	if len(unclassified) > 0 && s.staged[p.seq] == p {
+		s.awaiting[p.seq] = p
+	}
 	waiting := map[*stagedPush][]blob.ID{}
-	for _, push := range s.staged {
-		if len(push.awaited) == 0 {
-			continue
-		}
+	for _, push := range s.awaiting {
 		for _, op := range ops {
 			if id := blob.ID(op.Blob); push.awaited[id] {
 				waiting[push] = append(waiting[push], id)

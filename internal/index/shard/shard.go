@@ -93,6 +93,7 @@ type Shard struct {
 	// Under write.
 	pins       map[blob.ID]int // counts the staged pushes' pins
 	staged     map[uint64]*stagedPush
+	awaiting   map[uint64]*stagedPush // those of staged that have lacked content
 	rehearsals []*rehearsal
 	changed    time.Time // when content or locations last came
 	copied     time.Time // when a merge of segments last began

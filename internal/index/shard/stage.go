@@ -46,6 +46,7 @@ var largeBatches = sync.OnceValue(func() *semaphore.Weighted { return semaphore.
 // stagedPush is a push's part in this shard, until it is published. Its content is
 // already in the version, where no search finds it for want of a location.
 type stagedPush struct {
+	seq  uint64
 	repo uint32
 	// isHuge means that it has several bundles.
 	isHuge bool
@@ -203,7 +204,7 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 	}
 	p := s.staged[push.Seq]
 	if p == nil {
-		p = &stagedPush{repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
+		p = &stagedPush{seq: push.Seq, repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
 		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
 		s.staged[push.Seq] = p
 		p.isHuge = len(push.Bundles) > 1
@@ -437,6 +438,7 @@ func (s *Shard) unstage(seq uint64) {
 		return
 	}
 	delete(s.staged, seq)
+	delete(s.awaiting, seq)
 	s.dropRehearsals(func(r *rehearsal) bool { return r.push == p })
 	if p.isHuge {
 		s.hugePushes--
