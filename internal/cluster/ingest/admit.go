@@ -68,9 +68,17 @@ func (p *push) release() {
 func (p *push) admitSmall(ctx context.Context) (*chunk, error) {
 	p.turn.keep()
 	defer p.turn.renew()
+	// One that is sure to need the memory waits for it before it has any buffer.
+	charged := p.body.size > freeChunk
+	if charged {
+		if err := reserve(ctx, p.memory, chunkMemory, "pushes"); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.openLines(ctx); err != nil {
 		return nil, err
 	}
+	p.lines.charged = charged
 	only, err := p.lines.next()
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -56,10 +57,13 @@ const (
 // minCompressed is the size under which zstd's fixed cost, in bytes and in time, outweighs its gain.
 const minCompressed = 256
 
+// mostEncoders compress over a gigabyte a second. Each keeps megabytes: its window, and its last input.
+const mostEncoders = 8
+
 // With valid options these constructors can't fail. Both are safe for concurrent use.
 var (
 	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), mostEncoders)))
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
 
