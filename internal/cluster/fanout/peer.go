@@ -132,5 +132,10 @@ func (m *monitor) pingWhileWanted() error {
 func (m *monitor) sendPing() error {
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
-	return m.askNothing(ctx)
+	began := clock()
+	if err := m.askNothing(ctx); err != nil {
+		return err
+	}
+	m.hearing.Load().notePing(clock() - began)
+	return nil
 }

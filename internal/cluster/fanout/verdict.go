@@ -70,6 +70,7 @@ func (s *scatterer[Resp]) mayYetAnswer(g *group) bool {
 //
 // Twins are on different machines, and seldom stall together, so they have more likely lost their power or their network.
 // They hold a small part of the code, and nearly every search would wait for them. A request with a long timeout still does.
+// So do all, if the machines are so busy that others have stalled too.
 func (s *scatterer[Resp]) lostAtOnce(route *Route) bool {
 	if route.of < wideRoutes || len(route.Peers) < 2 || s.giveUpAfter > minGiveUpAfter {
 		return false
@@ -81,7 +82,7 @@ func (s *scatterer[Resp]) lostAtOnce(route *Route) bool {
 			return false
 		}
 	}
-	return true
+	return !route.Peers[0].hearing.Load().knowsOfStalls()
 }
 
 // verdict lists the unanswered shards that aren't known to be missing.

@@ -185,6 +185,13 @@ func TestOnlyTwinsThatFallSilentTogetherAreSoonMissing(t *testing.T) {
 		"a wide search":   {bothPause, 2 * widePairs, roundTime, true},
 		"a narrow search": {bothPause, 64, roundTime, true},
 		"a long timeout":  {bothPause, 2 * widePairs, 10 * time.Second, false},
+		"after another's stall": {func(c *wideCluster) {
+			c.processes[0].slowBy(longStall)
+			c.gateways[0].Route(0).Peers[0].ping()
+			time.Sleep(time.Second)
+			c.processes[0].slowBy(0)
+			bothPause(c)
+		}, 2 * widePairs, roundTime, false},
 		"one after the other": {func(c *wideCluster) {
 			pause(&c.processes[60].way)
 			c.gateways[0].Route(60).Peers[0].ping()
