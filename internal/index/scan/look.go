@@ -157,28 +157,6 @@ func (s *shardView) sightOf(in *locations.Run) *locations.Sight {
 // seen returns the positions in the caller's sight of a run of the shard.
 func (s *shardView) seen(in *locations.Run) segment.Iterator { return in.Seen(s.sightOf(in)) }
 
-// seenOf returns what is in sight of one of a run's own lists. It narrows each only once, whatever the query.
-func (s *shardView) seenOf(in *locations.Run, list locations.List) segment.Iterator {
-	sight := s.sightOf(in)
-	if sight == nil || len(list) == 0 {
-		return s.iteratorOf(list)
-	}
-	seen, ok := s.seenLists[&list[0]]
-	if !ok {
-		if s.seenLists == nil {
-			s.seenLists = map[*uint32]locations.SeenList{}
-		}
-		seen = in.Narrow(sight, list)
-		s.seenLists[&list[0]] = seen
-	}
-	if seen.Estimate() == 0 {
-		return segment.Empty
-	}
-	own := s.seenListArena.New()
-	*own = seen
-	return own
-}
-
 func (s *shardView) seenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
 	return in.WithPath(s.sightOf(in), q, &s.scratch)
 }

@@ -46,7 +46,8 @@ type listedDocs struct {
 }
 
 func (d *listedDocs) Seek(doc uint32) uint32 {
-	if doc = d.List.Seek(doc); doc < d.owner.end {
+	doc = d.List.Seek(doc)
+	if doc < d.owner.end {
 		return doc
 	}
 	return segment.End

@@ -68,15 +68,15 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Text, query.Path:
 		return s.withPath(term, in)
 	case query.Repo:
-		return s.seenOf(in, in.With(locations.ByRepo, s.name(term)))
+		return s.seenOf(term, in, in.With(locations.ByRepo, s.name(term)))
 	case query.Org:
-		return s.seenOf(in, in.With(locations.ByOwner, s.name(term)))
+		return s.seenOf(term, in, in.With(locations.ByOwner, s.name(term)))
 	case query.Language:
-		return s.withLanguages(in, s.dialects[term])
+		return s.withLanguage(term, in)
 	case query.Content, query.Symbol:
 		return segment.Empty
 	default:
-		return s.seenOf(in, in.With(propertyOf[t.Kind], 0))
+		return s.seenOf(term, in, in.With(propertyOf[t.Kind], 0))
 	}
 }
 
@@ -89,10 +89,11 @@ func (r *request) iteratorOf(list locations.List) segment.Iterator {
 	return own
 }
 
-func (s *shardView) withLanguages(in *locations.Run, names []string) segment.Iterator {
+func (s *shardView) withLanguage(term int, in *locations.Run) segment.Iterator {
+	names := s.dialects[term]
 	lists := s.iterators.Make(len(names))[:0]
 	for _, name := range names {
-		if list := s.seenOf(in, in.WithLanguage(name)); list.Estimate() > 0 {
+		if list := s.seenOf(term, in, in.WithLanguage(name)); list.Estimate() > 0 {
 			lists = append(lists, list)
 		}
 	}

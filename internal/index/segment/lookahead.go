@@ -174,7 +174,7 @@ const fewPages = 4
 
 // PreloadTables asks the processor for what leads to the sight's pages.
 func (v *Sight) PreloadTables() {
-	prefetch.Slice(v.pieces)
+	prefetch.Slice(v.regions)
 	prefetch.Slice(v.blocks.pages[:min(len(v.blocks.pages), fewPages)])
 }
 

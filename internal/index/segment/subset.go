@@ -71,6 +71,11 @@ func (s *Subset) word(index uint32) uint64 {
 	return s.pages[index/wordsPerPage].words[index%wordsPerPage]
 }
 
+// wordsFrom returns word(index), and some of those after it.
+func (s *Subset) wordsFrom(index uint32) []uint64 {
+	return s.pages[index/wordsPerPage].words[index%wordsPerPage:]
+}
+
 // addWord takes some bits, and not none.
 func (s *Subset) addWord(index uint32, numbers uint64) {
 	page := s.ownPage(index / wordsPerPage)

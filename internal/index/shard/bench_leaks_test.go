@@ -21,6 +21,17 @@ func BenchmarkGuesses(b *testing.B) {
 		// Their blocks lie among a member's own. So many make each list a bitmap, and the fewer don't.
 		"thousands": func(w *world, s secret) { w.pushMany(s, 3000) },
 		"hundreds":  func(w *world, s secret) { w.pushMany(s, 400) },
+		// These lie among the public blocks.
+		"closed":  func(w *world, s secret) { w.withdrawMany(s, 3000, access.Private(s.list)) },
+		"deleted": func(w *world, s secret) { w.withdrawMany(s, 400, 0) },
+		"planted": func(w *world, s secret) {
+			w.plant()
+			w.withdrawMany(s, 3000, access.Private(s.list))
+		},
+		"planted beside hundreds": func(w *world, s secret) {
+			w.plant()
+			w.withdrawMany(s, 300, access.Private(s.list))
+		},
 	}
 	for how, hide := range hidden {
 		var worlds []*world

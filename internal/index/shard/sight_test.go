@@ -83,6 +83,7 @@ func guesses() map[string]string {
 		"words in a scope":        "repo:o/2 " + anyOf("%s", parts),
 		"paths":                   gated(anyOf("path:%s", parts)),
 		"an extension":            "path:*." + guessed.word + " " + anyOf("content:%s", common),
+		"a repeated extension":    anyOf("path:*.%s", repeated(guessed.word)),
 		"a language":              "lang:rust " + anyOf("content:%s", common),
 		"a language, after words": anyOf("content:%s", common) + " lang:rust",
 		"a repository":            gated(anyOf("repo:o/%s", repeated(guessed.repo))),

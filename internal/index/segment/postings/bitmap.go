@@ -32,13 +32,19 @@ func (m *Bitmap) Empty() bool { return m.union == 0 }
 // IntersectBytes clears the values whose bits are clear in a stored bitmap, which Slack must follow.
 func (m *Bitmap) IntersectBytes(bitmap []byte) { m.intersect(bitmap[m.first/8:]) }
 
-// IntersectWords is IntersectBytes for a bitmap whose words a function returns.
-func (m *Bitmap) IntersectWords(word func(index uint32) uint64) {
-	m.union = 0
-	for i := range m.words {
-		m.words[i] &= word(m.first/64 + uint32(i))
-		m.union |= m.words[i]
+// IntersectWords is IntersectBytes for a bitmap of which a function returns one word or more, from an index on.
+func (m *Bitmap) IntersectWords(wordsFrom func(index uint32) []uint64) {
+	var union uint64
+	for done := 0; done < len(m.words); {
+		others := wordsFrom(m.first/64 + uint32(done))
+		own := m.words[done:min(done+len(others), len(m.words))]
+		for i := range own {
+			own[i] &= others[i]
+			union |= own[i]
+		}
+		done += len(own)
 	}
+	m.union = union
 }
 
 // intersect takes a stored bitmap from m's first value on.

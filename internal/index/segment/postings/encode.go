@@ -37,6 +37,9 @@ type shape struct {
 // Dense reports whether a list of count values is a bitmap.
 func Dense(count, universe uint32) bool { return uint64(count)*denseGap >= uint64(universe) }
 
+// LongestSparse returns the most values that a list can have without being Dense.
+func LongestSparse(universe uint32) int { return (int(universe) - 1) / denseGap }
+
 func shapeOf(count, universe uint32) shape {
 	width := uint(bits.Len32(universe) - bits.Len32(count))
 	width -= uint((uint64(universe) - uint64(count)<<(width&63)) >> 63) // If that is too wide, which can't be predicted.

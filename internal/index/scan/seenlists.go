@@ -1,0 +1,66 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// seenList is what a request knows of one of a run's own lists, such as that of a language.
+//
+// Each reader of a long list steps over its hidden positions, and a query could name one list in hundreds of terms to
+// multiply that time. So once it has more than fewTerms, the request copies what is in sight, and later readers get that.
+type seenList struct {
+	locations.SeenList
+	terms     [fewTerms]int
+	termCount int
+	copied    *segment.Subset
+}
+
+// fewTerms with one list cover what people type. A copy can take milliseconds.
+const fewTerms = 4
+
+// noTerm stands for a reader that the query didn't ask for.
+const noTerm = -1
+
+// admits notes a term that reads the list, and reports whether it is among the first few.
+func (l *seenList) admits(term int) bool {
+	if slices.Contains(l.terms[:l.termCount], term) {
+		return true
+	}
+	if l.termCount == fewTerms {
+		return false
+	}
+	l.terms[l.termCount] = term
+	l.termCount++
+	return true
+}
+
+// seenOf returns what is in sight of one of a run's own lists, for a term. It narrows each only once, whatever the query.
+func (s *shardView) seenOf(term int, in *locations.Run, list locations.List) segment.Iterator {
+	sight := s.sightOf(in)
+	if sight == nil || len(list) == 0 {
+		return s.iteratorOf(list)
+	}
+	seen, ok := s.seenLists[&list[0]]
+	if !ok {
+		seen.SeenList = in.Narrow(sight, list)
+	}
+	if seen.copied == nil && !seen.admits(term) {
+		seen.copied = seen.Copy(in, s.scratch.Spend)
+	}
+	if s.seenLists == nil {
+		s.seenLists = map[*uint32]seenList{}
+	}
+	s.seenLists[&list[0]] = seen
+	switch {
+	case seen.Estimate() == 0:
+		return segment.Empty
+	case seen.copied != nil:
+		return seen.copied
+	}
+	own := s.seenListArena.New()
+	*own = seen.SeenList
+	return own
+}

@@ -1,0 +1,83 @@
+package segment
+
+import "github.com/spur-search/spur/internal/index/segment/postings"
+
+// copying keeps a query from multiplying the time that a list's hidden blocks take.
+//
+// Hidden blocks lie among the others, so each read of a stored list takes a little longer for them, and a query could
+// read one list hundreds of times. So a request that keeps coming back to a list copies what is in its sight, and reads
+// the stored one no more. A copy of a common list would cost more than the reads that it spares. So each use earns the
+// list some blocks, and a copy is given up once it has more than those. The next is tried when copyGrowth times as many are earned.
+//
+// What is earned, and what a copy holds, are both counted in blocks that are in sight. So no hidden block can tip the choice.
+type copying struct {
+	// sets counts the parts of the query that have the list.
+	sets int
+	// earned blocks may be copied, and tried were too few last time.
+	earned, tried int
+}
+
+const (
+	// A read earns what takes a tenth as long to copy.
+	earnedByRead = 32
+	// So many blocks that are found or looked for earn one.
+	usesToEarn = 4
+	// An ordinary term has a list in up to usualSets, for its passes and classes. Each further one earns earnedBySet.
+	usualSets, earnedBySet = 6, 1024
+	// The first copy is tried at the seventh read, and takes about as long as a sample.
+	firstCopy = 7 * earnedByRead
+	// All copies that were given up took a third as long as the next may.
+	copyGrowth = 4
+	// mostCopied blocks are 4 MB. A request that has more forgets them, and must earn them again.
+	mostCopied = 1 << 20
+)
+
+func (c *copying) noteSet() {
+	c.sets++
+	if c.sets > usualSets {
+		c.earned += earnedBySet
+	}
+}
+
+func (c *copying) noteRead() { c.earned += earnedByRead }
+
+func (c *copying) noteUses(blocks int) { c.earned += blocks / usesToEarn }
+
+func (c *copying) isDue() bool { return c.earned >= max(firstCopy, c.tried*copyGrowth) }
+
+// tryCopy gives a list all its blocks in the view's sight, unless they are more than it has earned.
+func (s *Segment) tryCopy(seen *seenList) {
+	// With more in sight it is stored as a bitmap, whatever is hidden. Reading that takes as long for a set bit as for a clear one.
+	longest := postings.LongestSparse(s.blocks)
+	wasTooLong := seen.tried >= longest
+	seen.tried = seen.earned
+	if wasTooLong {
+		return
+	}
+	sc, most := s.scratch, min(seen.earned, longest)
+	sc.work += costOfRead
+	blocks := sc.takeBlocks()
+	for p := range s.sight.regionsOf(0, s.blocks) {
+		blocks = s.appendSome(blocks, &seen.openList, p, most-len(blocks))
+	}
+	if len(blocks) <= most {
+		sc.keepCopy(seen, blocks)
+	}
+	sc.giveBlocks(blocks)
+}
+
+func (sc *Scratch) keepCopy(seen *seenList, blocks []uint32) {
+	if sc.copiedBlocks+len(blocks) > mostCopied {
+		sc.forgetCopies()
+	}
+	seen.isCopied, seen.blocks = true, sc.blocks.Clone(blocks)
+	sc.copies, sc.copiedBlocks = append(sc.copies, seen), sc.copiedBlocks+len(blocks)
+}
+
+func (sc *Scratch) forgetCopies() {
+	for _, seen := range sc.copies {
+		seen.copying, seen.isCopied, seen.blocks = copying{}, false, nil
+	}
+	clear(sc.copies)
+	sc.copies, sc.copiedBlocks = sc.copies[:0], 0
+}
