@@ -36,7 +36,7 @@ func TestNoReaderGainsFromAGuess(t *testing.T) {
 			h := newFolderHistory(t, uint64(seed))
 			steps := []func(pushtest.Dir){
 				h.write, h.write, h.commit, h.commit, h.commit, h.commit, h.initGit, h.loseGit, h.clone, h.checkOutAnother, h.move, h.toggleRule,
-				h.fork, h.fork,
+				h.fork, h.shareClone,
 				h.grant, h.grant, h.revoke, h.pushNamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed, h.pushUnnamed,
 			}
 			for range 250 {
@@ -44,6 +44,7 @@ func TestNoReaderGainsFromAGuess(t *testing.T) {
 			}
 			t.Logf("%d pushes were refused as guesses, %d changes were proved, and %d forks were made", h.refusals, h.proofs, len(h.forks))
 			require.NotZero(t, h.refusals, "the history must test the rule")
+			require.NotZero(t, h.proofs, "and honest pushes must be followed")
 		})
 	}
 }
@@ -137,6 +138,20 @@ func (h *folderHistory) checkOutAnother(dir pushtest.Dir) {
 	other := pushtest.Init(h.t, h.t.TempDir())
 	other.Commit(h.newFile())
 	dir.CheckOut(other)
+	h.pushUnnamed(dir)
+}
+
+// shareClone has a repository with readers go on, or be forked. Chance alone seldom lets a clone keep its readers so long.
+func (h *folderHistory) shareClone(dir pushtest.Dir) {
+	h.initGit(dir)
+	h.commit(dir)
+	h.pushNamed(dir)
+	require.NoError(h.t, h.admin.PatchRepo(h.t.Context(), nameOfFolder(dir), api.RepoPatch{Readers: &[]string{"user:ann"}}))
+	if h.random.IntN(2) == 0 {
+		h.fork(dir)
+		return
+	}
+	h.commit(dir)
 	h.pushUnnamed(dir)
 }
 
@@ -289,10 +304,14 @@ func (h *folderHistory) hasCloneWith(old, pushed string) bool {
 	})
 }
 
+func nameOfFolder(dir pushtest.Dir) string {
+	return filepath.Base(filepath.Dir(dir.Path)) + "/" + filepath.Base(dir.Path)
+}
+
 // pushNamed must succeed, and show nothing that a plain folder leaves out.
 func (h *folderHistory) pushNamed(dir pushtest.Dir) {
 	h.note("push --repo", dir)
-	name := filepath.Base(filepath.Dir(dir.Path)) + "/" + filepath.Base(dir.Path)
+	name := nameOfFolder(dir)
 	h.must("push", "--wait", "--repo", name, dir.Path)
 	if _, isRepo := git.Find(dir.Path); isRepo {
 		return
