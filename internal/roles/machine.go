@@ -71,6 +71,9 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 		return err
 	}
 	defer lock.Close()
+	if err := m.checkRecoveredStore(); err != nil {
+		return err
+	}
 	family, err := m.newFamily(cmd.Flags(), m.secretFile)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,4 +48,16 @@ func (u *up) recoverFlags() string {
 		return "--data " + terminal.ShellWord(u.data)
 	}
 	return "--data " + terminal.ShellWord(u.data) + ", with the same --store"
+}
+
+// checkRecoveredStore refuses to wait for a store that `spur recover` has put elsewhere. Without a machine's settings, it takes an empty folder for that of `spur up`.
+func (m *machine) checkRecoveredStore() error {
+	if !wasRecovered(m.data) || m.store.checkMounted() == nil {
+		return nil
+	}
+	recovered, err := loadSettings(m.data)
+	if recovered == nil {
+		return err
+	}
+	return fmt.Errorf("no store is at %s, and `spur recover` has used %s; give that as --store", m.store.location, cmp.Or(recovered.Store, ownStore(m.data)))
 }

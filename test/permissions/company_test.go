@@ -34,7 +34,8 @@ type server struct {
 	t   testing.TB
 	url string
 	// names turns the page's paths and addresses into the test's.
-	names *strings.Replacer
+	names   *strings.Replacer
+	machine *harness.Spawned
 }
 
 func (m *server) write(name, text string) {
@@ -168,19 +169,23 @@ func followPage(t testing.TB) (_ *gitea, _ *server, sync *harness.Spawned) {
 	m.write("host-token", g.adminToken(syncScopes))
 	m.names = strings.NewReplacer("/etc/spur/", m.Dir+"/", "/var/lib/", m.Dir+"/", "https://spur.example.com", m.url, "https://git.example.com", g.URL,
 		"127.0.0.1", host, "=:443", "="+address, "SPUR_CLIENT_ID=", "SPUR_CLIENT_ID="+app.ClientID)
+	return g, m, m.startServices(g)
+}
 
-	m.startUnit("spur.service", "company.env")
+// startServices returns once ann may read acme/api.
+func (m *server) startServices(g *gitea) (sync *harness.Spawned) {
+	m.machine = m.startUnit("spur.service", "company.env")
 	// A sync that found no server would try again in a minute.
-	harness.Eventually(t, "the server", func(context.Context) error {
+	harness.Eventually(m.t, "the server", func(context.Context) error {
 		_, err := m.run("status")
 		return err
 	})
 	sync = m.startUnit("spur-sync.service", "sync.env")
-	harness.Eventually(t, "ann's access", func(context.Context) error {
+	harness.Eventually(m.t, "ann's access", func(context.Context) error {
 		_, err := m.run("access", "explain", fmt.Sprint("host:", g.people["ann"].id), "acme/api")
 		return err
 	})
-	return g, m, sync
+	return sync
 }
 
 func TestACompanyFollowsItsPage(t *testing.T) {
@@ -210,6 +215,34 @@ func TestACompanyFollowsItsPage(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, ann.search(m.url), api.CodeUnauthenticated)
 	}
+}
+
+func TestACompanyRecoversAsItsPageSays(t *testing.T) {
+	t.Parallel()
+	g, m, sync := followPage(t)
+	data, backup := filepath.Join(m.Dir, "spur"), filepath.Join(m.Dir, "backup")
+	_, err := m.run("backup", "--data", data, "--to", backup)
+	require.NoError(t, err)
+	sync.Stop()
+	m.machine.Stop()
+	require.NoError(t, os.RemoveAll(data))
+
+	t.Log("Without the machine's settings the store goes elsewhere, and the machine says so.")
+	recovery := []string{"recover", "--data", data, "--from", backup, "--accept-loss"}
+	_, err = m.run(recovery...)
+	require.NoError(t, err)
+	refused := m.startUnit("spur.service", "company.env")
+	harness.Eventually(t, "the refusal", func(context.Context) error { return unless(strings.Contains(refused.Output(), "give that as --store")) })
+	refused.Crash()
+
+	withSettings := *m
+	withSettings.Env = regexp.MustCompile(`(?m)^SPUR_.*$`).FindAllString(m.deployed("company.env"), -1)
+	_, err = withSettings.run(recovery...)
+	require.NoError(t, err)
+	m.startServices(g)
+	ann := m.newBrowser()
+	ann.signIn(m.url, g.URL, "ann")
+	harness.Eventually(t, "ann's search", func(context.Context) error { return unless(strings.Contains(ann.search(m.url), "acme/api")) })
 }
 
 // frozenJar keeps a cookie that the server clears, as someone with a copy would.
