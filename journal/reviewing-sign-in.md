@@ -34,3 +34,23 @@ The price of rationing is that a flood can crowd out the line of another unknown
 - An export that has begun isn't stopped when its user leaves the roster. It lasts up to five minutes.
 - The roster takes names that can never sign in, such as `17`, without a word. It now refuses them.
 - The pages were read, and not run in a browser. No real provider was used.
+
+## With permissions
+
+A third reading, at 42a7b6e1, took in `spur sync --permissions` and the lease.
+
+| Fault | How it showed | Now |
+|---|---|---|
+| At GitHub, every member read the temporary fork in which a security advisory is fixed | GitHub's documents give it to the advisory's people alone, and a fix to one of its sample scripts shows it among an organisation's repositories. No real GitHub was tried | A name that ends in an advisory's id gets no readers from the base permission or from roles |
+| With an App and the bare `https://github.com`, a stranger who installed the App joined the roster | By reading | There, each organisation must be named |
+| A disabled account's session worked again on its return, if the pass that removed it had failed halfway | Against Gitea. Only the roster had known of someone without tokens | The absence is noted before the removal |
+| After a recovery by the company's page, the machine never started, and only the catalog's log said why | By following the page as an unprivileged user. `spur recover` had put the store where `spur up` has it | The page has the command, and the machine refuses at once and names the store |
+
+These held against Gitea 1.25, and are now tests in `test/permissions`:
+
+- Gitea goes on refreshing a disabled account's JWTs. After one pass Spur refuses them, for every way of reading and for signing in.
+- A renamed account keeps its session, token and JWTs. A newcomer with its old login reads nothing.
+- All three outlast the death of each catalog. After a recovery from a backup that still has a disabled account, none lets that account read.
+- At debug level, no log, audit log, data folder or backup held a client secret, code, cookie, user's token, host token or JWT.
+
+Nothing ran under systemd, or against a real GitHub or GitLab.

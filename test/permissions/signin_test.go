@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -117,6 +119,18 @@ func (o *office) requireWorking(w *worker, want ...string) {
 	harness.Eventually(o.t, "a search by session", func(context.Context) error { return unless(strings.Contains(w.search(o.s.URL), "acme/api")) })
 }
 
+// syncWithoutTokenList makes a pass that fails after its removals.
+func (o *office) syncWithoutTokenList() {
+	target, err := url.Parse(o.s.URL)
+	require.NoError(o.t, err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	routes.Handle("GET /api/v1/tokens", http.NotFoundHandler())
+	proxy := httptest.NewServer(routes)
+	defer proxy.Close()
+	require.Contains(o.t, o.s.tryOnce("--server", proxy.URL).Stderr, "can't list the server's tokens")
+}
+
 func (o *office) requireNoSecretOnDisk() {
 	require.NoError(o.t, o.s.Stop(syscall.SIGTERM))
 	require.NoError(o.t, filepath.WalkDir(filepath.Dir(o.s.Dir), func(path string, entry fs.DirEntry, err error) error {
@@ -160,6 +174,15 @@ func TestPeopleAreKnownByTheirAccountsWhateverTheirLoginsAndProofs(t *testing.T)
 	o.editUser("bob", "prohibit_login", false)
 	o.s.once()
 	o.requireWorking(bob, "JWT")
+
+	t.Log("Ann has only a session, and the pass that takes her off the roster fails halfway.")
+	require.NoError(t, o.s.as(ann.ownToken).RevokeOwnToken(t.Context()))
+	o.editUser("anna", "prohibit_login", true)
+	o.syncWithoutTokenList()
+	o.s.once()
+	o.editUser("anna", "prohibit_login", false)
+	o.s.once()
+	o.requireWorking(ann, "JWT")
 	o.requireNoSecretOnDisk()
 }
 

@@ -55,7 +55,9 @@ func (c *copying) revoke(ctx context.Context) error {
 	leave := func(team string) error {
 		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
 	}
-	notRemoved := errors.Join(leave(api.RosterTeam), forAll(groupTeams(c.teams), leave))
+	// No list shows sessions. So if the pass ends early, only this note tells the next one whose to delete.
+	notNoted := c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: c.rights.leaving(api.RosterTeam, c.teams[api.RosterTeam])})
+	notRemoved := errors.Join(notNoted, leave(api.RosterTeam), forAll(groupTeams(c.teams), leave))
 	if errors.Is(notRemoved, errSuperseded) {
 		return errSuperseded
 	}
@@ -230,5 +232,6 @@ func (c *copying) endAbsentUsers(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("can't revoke the tokens of an account that has gone: %w", fenced(err))
 	}
-	return c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: without(absent, before), Remove: without(before, absent)})
+	unnoted := without(without(absent, before), c.teams[api.RosterTeam])
+	return c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: unnoted, Remove: without(before, absent)})
 }
