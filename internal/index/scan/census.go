@@ -115,6 +115,10 @@ func (r *request) choosesFiles(e *query.Expr) bool {
 
 // takeCensus needs a query that chooses its files. Unless whole is set, it counts nothing of a scope that has more than a few.
 func (r *request) takeCensus(whole bool) (c census) {
+	r.lookAtRuledOut()
+	if r.blind {
+		return c
+	}
 	sample := sampledCensus{onlyFew: !whole}
 	for _, shard := range r.shards {
 		for run := range shard.Stack {

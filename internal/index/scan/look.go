@@ -133,7 +133,7 @@ func commonLists(a, b *roaring.Bitmap) locations.List {
 // One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
 func (s *shardView) withhold() {
 	for _, repo := range s.view.Withheld {
-		if own := s.run.Ranker.Lists; own == nil || !own.Contains(s.Table.Word(repo, s.view.ContentEpoch).List()) {
+		if !s.hasListOf(repo) {
 			continue
 		}
 		for i, run := range s.Stack {
@@ -147,6 +147,12 @@ func (s *shardView) withhold() {
 			}
 		}
 	}
+}
+
+// hasListOf reports whether a repository's reader list is one of the caller's.
+func (s *shardView) hasListOf(repo uint32) bool {
+	own := s.run.Ranker.Lists
+	return own != nil && own.Contains(s.Table.Word(repo, s.view.ContentEpoch).List())
 }
 
 // sightOf takes a run of the shard.

@@ -25,6 +25,7 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 	if req.Brief {
 		run.spendLimit = cost.Brief(len(shards))
 	}
+	run.glances = true
 	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
 		j.describer.room = roomFor(req.InlineBytes)
 		s := search{scan: j.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
@@ -58,7 +59,7 @@ func (s *search) serve() error {
 	if s.unranked {
 		s.classes = s.passes
 	}
-	for _, shard := range s.shards {
+	for _, shard := range s.held {
 		s.work.ContentBytes += shard.ContentBytes
 	}
 	stoppedAt := s.each(s.shards, s.visit)
@@ -87,7 +88,7 @@ func (s *search) scansInRound() int { return max(1, int(s.req.OfShards)/max(1, l
 func (s *search) takesWholeCensus() bool {
 	const inRound = 64
 	scans := uint64(s.scansInRound())
-	return scans <= inRound || len(s.shards) > 0 && (xxhash.Sum64String(s.view.Query)+uint64(s.shards[0].Shard))%scans < inRound
+	return scans <= inRound || len(s.held) > 0 && (xxhash.Sum64String(s.view.Query)+uint64(s.held[0].Shard))%scans < inRound
 }
 
 // reportStop says how far the search got before its budget or its time ran out, and what the rest may take.

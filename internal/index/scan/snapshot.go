@@ -29,6 +29,8 @@ type Snapshot struct {
 	Stack    locations.Stack
 	Sights   *Sights
 	Table    *access.Table
+	// Outlines belongs to these very Contents and Stack.
+	Outlines *Outlines
 	// ContentBytes is the size of the blobs that it stores.
 	ContentBytes uint64
 	Holder

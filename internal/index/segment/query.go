@@ -51,7 +51,7 @@ type clause struct {
 	unusual bool
 	// These keep what leadsIn has found for a root.
 	leadsInText, leadsInLines atomic.Pointer[leads]
-	sieveMesh                 atomic.Pointer[mesh] // see keptMesh
+	meshes                    [signatureKinds]atomic.Pointer[mesh] // see keptMesh
 }
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.

@@ -9,8 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// Sieve is an index of short lines that lives in memory. Each line has a signature, and they are stored by row, so that
-// a query tests 64 lines at a time, and any of those can be left out for nothing. It may admit too many lines, never too few.
+// Sieve is an index of short lines that lives in memory. It has their Signatures, and may admit too many lines, never too few.
 //
 // A word of 64 lines is signed by the first request that needs one of them, for all others. It is safe for concurrent use.
 type Sieve struct {
@@ -29,8 +28,7 @@ type sievePage struct {
 	signing sync.Mutex
 	// signed has a bit for each word that may be read.
 	signed atomic.Uint32
-	// rows has grams.SieveRows of them, each of the sieve's width.
-	rows []uint64
+	Signatures
 }
 
 // NewSieve takes the number of lines, and a function that replaces a doc's text and definitions with one's.
@@ -56,7 +54,7 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 		return
 	}
 	if page.rows == nil {
-		page.rows = make([]uint64, grams.SieveRows*s.width)
+		page.Signatures = newSieveSignatures(s.width)
 	}
 	extractor := grams.NewExtractor()
 	defer extractor.Release()
@@ -69,16 +67,27 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 			space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
 		}
 		for _, row := range space.rows {
-			page.rows[uint32(row)*s.width+column] |= 1 << (line % 64)
+			page.rows[page.start(row)+8*column+line%64/8] |= 1 << (line % 8)
 		}
 		sc.work += costOfLine
 	}
 	page.signed.Or(1 << column)
 }
 
+// Signatures signs all lines, and returns their signatures. It is not ok if they take more than a page.
+func (s *Sieve) Signatures(sc *Scratch) (_ Signatures, ok bool) {
+	if s.lines > 64*sievePageWords {
+		return Signatures{}, false
+	}
+	for word := range (s.lines + 63) / 64 {
+		s.sign(word, sc)
+	}
+	return s.pages[0].Signatures, true
+}
+
 // Sift passes on those of some lines that may satisfy a query, a few at a time. found may overwrite them.
 func (s *Sieve) Sift(q *Query, among *Subset, sc *Scratch, found func(lines []uint32)) {
-	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.keptMesh()}
+	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.keptMesh(ofSieve)}
 	lines := sc.takeBlocks()
 	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
 		lines = appendBits(lines[:0], line&^63, f.sift(line/64))
@@ -109,55 +118,5 @@ func (f *sifting) sift(word uint32) uint64 {
 		}
 		f.sieve.sign(word, f.scratch)
 	}
-	return f.keep(f.mesh, page.rows[column:], lines)
-}
-
-func (f *sifting) keep(m *mesh, rows []uint64, lines uint64) uint64 {
-	const costOfRow = 3
-	switch m.op {
-	case planner.Literal:
-		for i := 0; i < len(m.rows) && lines != 0; i++ {
-			lines &= rows[uint32(m.rows[i])*f.sieve.width]
-			f.scratch.work += costOfRow
-		}
-		return lines
-	case planner.And:
-		for i := 0; i < len(m.kids) && lines != 0; i++ {
-			lines = f.keep(&m.kids[i], rows, lines)
-		}
-		return lines
-	case planner.Or:
-		var kept uint64
-		for i := range m.kids {
-			kept |= f.keep(&m.kids[i], rows, lines)
-		}
-		return kept
-	case planner.All:
-		return lines
-	}
-	return 0
-}
-
-// mesh is a clause with a sieve's rows for its literals.
-type mesh struct {
-	op   planner.Op
-	rows []uint16
-	kids []mesh
-}
-
-// keptMesh is mesh for a root, which every run of every shard asks for.
-func (c *clause) keptMesh() *mesh {
-	if c.sieveMesh.Load() == nil {
-		c.sieveMesh.Store(new(c.mesh()))
-	}
-	return c.sieveMesh.Load()
-}
-
-func (c *clause) mesh() mesh {
-	m := mesh{op: c.op, rows: grams.AppendSieveRows(nil, c.literal.Slots)}
-	m.rows = grams.AppendSieveRows(m.rows, c.literal.SpareTrigrams)
-	for _, kid := range c.kids {
-		m.kids = append(m.kids, kid.mesh())
-	}
-	return m
+	return page.keep(f.mesh, column, lines, f.scratch)
 }

@@ -176,7 +176,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 		return scan.Snapshot{}, ErrEpoch
 	}
 	return scan.Snapshot{
-		Shard: snap.Shard, Contents: snap.placed, Stack: snap.stack, Sights: snap.placedSights, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: searched{snap},
+		Shard: snap.Shard, Contents: snap.placed, Stack: snap.stack, Sights: snap.placedSights, Outlines: &snap.outlines, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: searched{snap},
 	}, nil
 }
 

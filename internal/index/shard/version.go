@@ -148,6 +148,7 @@ type version struct {
 	// placed and placedSights are what searches get of those two.
 	placed       []scan.Content
 	placedSights *scan.Sights
+	outlines     scan.Outlines
 	stats        Stats
 	// outdated means that some segment is of an earlier release.
 	outdated bool
