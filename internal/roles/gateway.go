@@ -132,7 +132,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	rangesOf := func(peer string) wire.RangesClient { return wire.NewRangesClient(p.Pool.Mux(peer)) }
 	owners := fanout.NewOwners(&shards.Spread, p.Addr, &probe, rangesOf)
 	cfg.Queue.Watch(owners.Delay)
-	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(&shards.Spread, &probe))
+	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(owners))
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }

@@ -91,7 +91,9 @@ type PartScans struct {
 	// How long work has lately waited for the cores of the gateway that answers.
 	GatewayWaitUs uint64 `protobuf:"varint,7,opt,name=gateway_wait_us,json=gatewayWaitUs,proto3" json:"gateway_wait_us,omitempty"`
 	// How long it had the part.
-	HandlerUs     uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	HandlerUs uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	// The addresses of the gateways that the owner bypasses in its own searches.
+	Bypassed      []string `protobuf:"bytes,20,rep,name=bypassed,proto3" json:"bypassed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *PartScans) GetHandlerUs() uint64 {
 	return 0
 }
 
+func (x *PartScans) GetBypassed() []string {
+	if x != nil {
+		return x.Bypassed
+	}
+	return nil
+}
+
 // Loads is the Load of several processes: the sum of their cores, and the waits of each.
 type Loads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +261,7 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\xb1\x02\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\xcd\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12!\n" +
@@ -263,7 +272,8 @@ const file_ranges_proto_rawDesc = "" +
 	"\x11slowest_inside_us\x18\x06 \x01(\x04R\x0fslowestInsideUs\x12&\n" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
-	"handler_us\x18\b \x01(\x04R\thandlerUs\"k\n" +
+	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
+	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"k\n" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
 	"\x0efront_waits_us\x18\x02 \x03(\x04R\ffrontWaitsUs\x12&\n" +

@@ -98,6 +98,17 @@ func (m *PartScans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Bypassed) > 0 {
+		for iNdEx := len(m.Bypassed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Bypassed[iNdEx])
+			copy(dAtA[i:], m.Bypassed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bypassed[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.HandlerUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerUs))
 		i--
@@ -304,6 +315,12 @@ func (m *PartScans) SizeVT() (n int) {
 	}
 	if m.HandlerUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
+	}
+	if len(m.Bypassed) > 0 {
+		for _, s := range m.Bypassed {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -725,6 +742,38 @@ func (m *PartScans) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bypassed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bypassed = append(m.Bypassed, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

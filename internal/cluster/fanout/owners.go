@@ -55,6 +55,8 @@ type owner struct {
 	standing standing
 	// waited is how long work waited for its cores, as it said at the reading of clock in waitedAt.
 	waited, waitedAt atomic.Int64
+	// bypassesThis is what it last said of this gateway.
+	bypassesThis atomic.Bool
 }
 
 // NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
@@ -108,12 +110,24 @@ func (o *Owners) Delay() time.Duration {
 }
 
 // Bypasses reports whether the gateway at an address has failed or been slow, and so gets no parts from this one.
-func (o *Owners) Bypasses(address string) bool {
+func (o *Owners) Bypasses(address string) bool { return slices.Contains(o.bypassed(), address) }
+
+func (o *Owners) bypassed() (addresses []string) {
+	if r := o.roster.Load(); r != nil {
+		return r.bypassed
+	}
+	return nil
+}
+
+// hearOpinion takes the list of those that another gateway bypasses.
+func (o *Owners) hearOpinion(of *owner, bypassed []string) {
+	bypassesThis := slices.Contains(bypassed, o.self)
+	if of.bypassesThis.Swap(bypassesThis) == bypassesThis {
+		return
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.ContainsFunc(o.gateways, func(other *owner) bool {
-		return other != nil && other.address == address && other.standing.use != inUse
-	})
+	o.publish()
 }
 
 // judge changes an owner's standing.
@@ -143,7 +157,7 @@ func (o *Owners) judgeBeaten(beaten *owner, began time.Duration) {
 	})
 }
 
-// maySpareAnother lets a third of the gateways, rounded up, be bypassed as slow. Like the two below, it needs the lock.
+// maySpareAnother lets a third of the gateways, rounded up, be bypassed as slow. Like the three below, it needs the lock.
 func (o *Owners) maySpareAnother() bool { return 3*o.countWith(bypassedAsSlow) < len(o.gateways) }
 
 func (o *Owners) countWith(u use) (owners int) {
@@ -155,13 +169,32 @@ func (o *Owners) countWith(u use) (owners int) {
 	return owners
 }
 
-func (o *Owners) publish() {
-	r := &roster{gateways: o.gateways}
+// isBypassedByMost reports whether several of the owners that this gateway uses, and over half, bypass it.
+// It then gives up its own range too. It can't see its own stalls in a race, and the heirs' departures go there anyway.
+func (o *Owners) isBypassedByMost() bool {
+	against := 0
 	for _, other := range o.gateways {
-		r.inUse = append(r.inUse, other == nil || other.standing.use == inUse)
+		if other != nil && other.standing.use == inUse && other.bypassesThis.Load() {
+			against++
+		}
+	}
+	return against > max(1, o.countWith(inUse)/2)
+}
+
+func (o *Owners) publish() {
+	r := &roster{gateways: o.gateways, inUse: make([]bool, len(o.gateways))}
+	for i, other := range o.gateways {
+		switch {
+		case other == nil:
+			r.inUse[i] = !o.isBypassedByMost()
+		case other.standing.use == inUse:
+			r.inUse[i] = true
+		default:
+			r.bypassed = append(r.bypassed, other.address)
+		}
 	}
 	o.roster.Store(r)
-	bypassedOwners.Set(float64(o.countWith(bypassedAsSlow) + o.countWith(bypassedAsFailed)))
+	bypassedOwners.Set(float64(len(r.bypassed)))
 }
 
 // portion is the shards of a request that go to one owner, or with none are asked from here.
@@ -227,6 +260,7 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			hopSeconds.Observe((clock() - began - microseconds(scans.HandlerUs)).Seconds())
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
+			o.hearOpinion(to, scans.Bypassed)
 		}
 		return foundIn(scans), err
 	}

@@ -92,8 +92,8 @@ func newWideCluster() *wideCluster {
 			return fanouttest.Caller(processLink{from: g, to: &c.processes[number(address)]})
 		})
 		g.router.Adopt(c.layout)
-		g.server = NewRangeServer(&g.router.Spread, &sched.Probe{})
 		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{&c.gateways[number(address)]} })
+		g.server = NewRangeServer(g.Owners)
 		g.List([]string{"0", "1", "2", "3"})
 	}
 	return c

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -25,15 +24,16 @@ var errOwnerIsFull = status.Error(codes.ResourceExhausted, "this gateway has too
 // only briefly for a process that seems gone: the part's sender must see that for itself, and needs the time.
 type RangeServer struct {
 	wire.UnimplementedRangesServer
+	owners *Owners
+	// spread is that of owners, which asks directly.
 	spread *Spread
-	probe  *sched.Probe
 	sets   setCache
 	held   *semaphore.Weighted
 }
 
-// NewRangeServer returns a wire.RangesServer.
-func NewRangeServer(spread *Spread, probe *sched.Probe) *RangeServer {
-	return &RangeServer{spread: spread, probe: probe, sets: newSetCache(), held: semaphore.NewWeighted(mostHeldShards)}
+// NewRangeServer returns the wire.RangesServer of the gateway that has these Owners.
+func NewRangeServer(owners *Owners) *RangeServer {
+	return &RangeServer{owners: owners, spread: owners.Spread, sets: newSetCache(), held: semaphore.NewWeighted(mostHeldShards)}
 }
 
 // begin makes room for a part, and gives its view the sets that came as hashes. Unless it fails, the caller must call end.
@@ -71,7 +71,8 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 	return &wire.PartScans{
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
-		GatewayWaitUs: uint64(s.probe.Wait().Microseconds()), HandlerUs: uint64((clock() - began).Microseconds()),
+		GatewayWaitUs: uint64(s.owners.probe.Wait().Microseconds()), HandlerUs: uint64((clock() - began).Microseconds()),
+		Bypassed: s.owners.bypassed(),
 	}, nil
 }
 

@@ -6,6 +6,8 @@ type roster struct {
 	gateways []*owner
 	// inUse says for each that it isn't bypassed.
 	inUse []bool
+	// bypassed has the addresses of the other gateways that are.
+	bypassed []string
 }
 
 // ownerOf returns who asks a route, which is nil for this gateway, and any owner that is bypassed for it.

@@ -52,6 +52,29 @@ func TestAnOwnerThatStuttersLosesItsRangeUntilThatEnds(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatMostOthersBypassGivesUpItsOwnRange(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		searcher := &c.gateways[0]
+		callsOnceItHasHeard := func() int {
+			c.search(t, searcher.Owners, &wire.View{})
+			searcher.calls.Store(0)
+			require.Equal(t, c.shards, c.search(t, searcher.Owners, &wire.View{}).answered)
+			return int(searcher.calls.Load())
+		}
+		setUse := func(by int, u use) {
+			other := &c.gateways[by]
+			other.judge(other.ownerAt("0"), func(s *standing) { s.use = u })
+		}
+		setUse(1, bypassedAsSlow)
+		require.Equal(t, leastRange, callsOnceItHasHeard())
+		setUse(2, bypassedAsSlow)
+		require.Zero(t, callsOnceItHasHeard())
+		setUse(1, inUse)
+		require.Equal(t, leastRange, callsOnceItHasHeard())
+	})
+}
+
 func TestRacesThatBeatTheirOwnersCostLess(t *testing.T) {
 	const searches = 3 * savedRaces
 	racesWith := func(ownersDelay time.Duration) (races int) {
@@ -108,8 +131,8 @@ func TestGatewaysThatDisagreeAboutOneOwnerAgreeOnTheHeirsOfAnother(t *testing.T)
 	for i := range gateways {
 		gateways[i] = &owner{}
 	}
-	one := roster{gateways, []bool{false, true, true, true, true, true, true, true}}
-	two := roster{gateways, []bool{false, true, true, false, true, true, true, true}}
+	one := roster{gateways: gateways, inUse: []bool{false, true, true, true, true, true, true, true}}
+	two := roster{gateways: gateways, inUse: []bool{false, true, true, false, true, true, true, true}}
 	for index := range leastRange {
 		route := &Route{Peers: []*Peer{{}}, index: index, of: len(gateways) * leastRange}
 		first, _ := one.ownerOf(route)
