@@ -28,3 +28,8 @@ Every wide search waits for every owner: a part took 20 ms at p50 and 99 at p99,
 Owners had been tested against a steady delay. A machine that stops for tens of milliseconds at a time is quick often enough to keep its ranges.
 
 The other two guesses found no support. The worst spans came before the checker began, and the time inside shards' handlers stayed between 3 and 5 ms at p99 throughout. In every span some shard machine lost about half of its time too, also in those with a p99 of 90 ms, so hedges among replicas do their job. The checker found no broken promise.
+
+## The second question
+
+**Does bypassing an owner that stutters end the spells, and what is left of the tail?** It was built against gateways that a signal stops and wakes. Real stolen time takes single cores, and the machine's packets with them, which one machine can't stage.
+The same cluster holds the peak for five minutes, and each gateway's waits are read apart.
