@@ -267,9 +267,9 @@ func (c *change) seal() error {
 // mergeNewest keeps the newest runs few. Searches may be waiting for the step, so it leaves all but the
 // smallest merges to Maintain. If that is busy or behind, it takes a few milliseconds at most.
 func (c *change) mergeNewest() error {
-	from := newestToMerge(c.runs, c.now(), tinyRun, maxLooseEvents)
+	from := newestToMerge(c.runs, c.now(), maxLooseEvents)
 	if len(c.runs)-from <= maxWaitingRuns {
-		from = newestToMerge(c.runs, c.now(), tinyRun, tinyRun)
+		from = newestToMerge(c.runs, c.now(), tinyRun)
 	}
 	if from == len(c.runs)-1 {
 		return nil

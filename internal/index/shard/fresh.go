@@ -6,17 +6,17 @@ import (
 )
 
 // What small pushes bring is fresh: it stays on the heap, where parts are merged by copying, with no index of text and no file.
-// Only Save writes it. A part that a search must look in costs about as much each second as copying a few hundred KB does, or merging as many events.
-// So fresh parts are merged at once while they are that small, and larger ones when the rest have grown to an eighth of them.
+// Only Save writes it. Merging a whole part for each push would cost more than searches save by having one part fewer.
+// So only the smallest fresh parts are merged at once, and others when the rest have grown to an eighth of them.
 const (
 	// A part is fresh until the shard is idle, or at most for maxInMemory. Writing it out sooner would leave more small files for each search to look in.
 	idleAfter   = 10 * time.Second
 	maxInMemory = 2 * time.Minute
 
-	// Apply merges runs of up to tinyRun events, which takes 0.2 ms. Maintain merges those of up to smallRun.
-	tinyRun, smallRun = 64, 256
-	// Up to smallCopy bytes of text are copied to save one segment.
-	smallCopy = 256 << 10
+	// Apply merges runs of up to tinyRun events in all, which takes 0.2 ms.
+	tinyRun = 64
+	// Up to smallRun events, or smallCopy bytes of text, are merged to save one part. They cost about as much as any merge does.
+	smallRun, smallCopy = 16, 32 << 10
 	// maxWaitingRuns in memory may wait for Maintain to merge them.
 	maxWaitingRuns = 4
 
@@ -55,8 +55,8 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 }
 
 // newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most maxEvents.
-// Any of up to small events is worth it. The result is the last run if no other is. The caller holds write.
-func newestToMerge(runs []run, now time.Time, small, maxEvents int) int {
+// The result is the last run if no other is. The caller holds write.
+func newestToMerge(runs []run, now time.Time, maxEvents int) int {
 	if len(runs) == 0 {
 		return 0
 	}
@@ -68,7 +68,7 @@ func newestToMerge(runs []run, now time.Time, small, maxEvents int) int {
 	for ; from > 0; from-- {
 		older := runs[from-1]
 		needsFile := !older.onDisk && now.Sub(older.made) >= maxInMemory
-		if older.claimed || needsFile || older.Len() > max(small, fanIn*events) || events+older.Len() > maxEvents {
+		if older.claimed || needsFile || older.Len() > max(smallRun, fanIn*events) || events+older.Len() > maxEvents {
 			break
 		}
 		events += older.Len()

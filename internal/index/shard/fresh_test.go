@@ -10,7 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func TestATrickleLeavesASmallShardOneSegmentAndOneRunAndWritesNoFile(t *testing.T) {
+func TestATrickleLeavesASmallShardOneSegmentAndFewRunsAndWritesNoFile(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.push(1, numbered(100, "filler\n"))
@@ -21,7 +21,11 @@ func TestATrickleLeavesASmallShardOneSegmentAndOneRunAndWritesNoFile(t *testing.
 		w.clock.Add(int64(minWait + time.Second))
 		require.NoError(t, maintainNow(t.Context(), s))
 		require.Len(t, w.find("alpha", admin), i)
-		require.Equal(t, 1, s.Stats().Runs)
+		if isAnEighth := i == 13; i == 0 || isAnEighth {
+			require.Equal(t, 1, s.Stats().Runs)
+		} else {
+			require.Equal(t, 2, s.Stats().Runs, "the fresh events are merged, and the rest left alone")
+		}
 		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
 		require.Equal(t, 1, s.Stats().Segments, "staging has merged it")
 	}

@@ -77,7 +77,7 @@ func (s *Shard) nextRunMerge(quiet time.Duration) job {
 	if merge != nil {
 		return merge
 	}
-	if from := newestToMerge(runs, s.now(), smallRun, maxLooseEvents); from < len(runs)-1 {
+	if from := newestToMerge(runs, s.now(), maxLooseEvents); from < len(runs)-1 {
 		return s.runMerge(runs[from:], false)
 	}
 	return nil
