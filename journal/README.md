@@ -89,6 +89,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [first-run-of-owners](first-run-of-owners.md) | What 504 processes on real machines showed of owners, packers, faults and a power cut |
 | [ten-minutes-at-the-peak](ten-minutes-at-the-peak.md) | What makes slow spells on real machines |
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
+| [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |

@@ -39,4 +39,4 @@ A search used to wait for half of its timeout. Refusing sooner in every case wou
 
 ## What is left
 
-The signal doesn't say whose work fills the cores. If pushes or another program do, searches are held to as few as 30 a second on each gateway.
+The signal doesn't say whose work fills the cores. If pushes or another program do, searches are held to as few as 30 a second on each gateway. That floor [now follows its cores](stuttering-gateways.md).

@@ -16,3 +16,17 @@ that another gateway would do no better. In a long round the same silence was [c
 Only that one of the other options was tried.
 
 **What is left.** A process that takes over half a second for a ping can still be called missing, by a request whose time runs out first.
+
+## Twins that fall silent together
+
+With both replicas of 1% of the shards gone, nearly every search in the next second waited until its timeout. No wait can tell a dead pair from a stalled one, but the odds can: twins are on different machines, and seldom stall at the same moment.
+So in a map of 48 routes or more, replicas that have all ignored pings for 350 ms, from about the same time on, are given up.
+
+| It doesn't apply | Because |
+|---|---|
+| In a smaller cluster | A pair holds much of the code, and the twins often share a machine |
+| To a last replica whose twin went earlier | One process does often stall |
+| With a timeout of over 4 s, or to a count | The caller would rather wait |
+| For 10 s after any ping was answered in 175 ms or more | The first version lacked this. On a starved machine, 5 to 20% of a benchmark's answers then lacked shards. We didn't find out how many of those the older rule would have lost too |
+
+Twice the calm p99 would need about 150 ms. That is less than TCP takes to resend one packet, so a network that loses a few would make answers partial.

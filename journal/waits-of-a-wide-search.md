@@ -80,7 +80,7 @@ With twins in different programs, a part's calls took 26 ms at p90 and not 40, w
 ## Pairs that have just died
 
 Searches that meet a pair in its first second of silence still wait for their timeout, which breaks "within twice the calm p99" for that second. To keep it, a shard would have to be missing after about 150 ms of silence.
-A pair that is 300 ms away, or that stalls for 900 ms, would then make answers partial that are whole today, and the tests that forbid that are right: a shard that is busy isn't missing. Nothing tells the two apart sooner, so we kept the wait.
+A pair that is 300 ms away, or that stalls for 900 ms, would then make answers partial that are whole today, and the tests that forbid that are right: a shard that is busy isn't missing. Nothing tells the two apart sooner, so we kept the wait. It was [shortened later](missing-or-late.md#twins-that-fall-silent-together).
 
 ## On real machines
 

@@ -195,6 +195,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A silent connection held up an etcd member's stop](a-silent-connection-held-up-etcds-stop.md)
 - [A slash alone did not qualify a name](slash-did-not-qualify-a-name.md)
 - [A slow checkpoint condemned a good database](torn-copy-condemns-database.md)
+- [A silence began anew every five seconds](a-silence-began-anew.md)
 - [A slow gateway blamed the shards](a-slow-gateway-blamed-the-shards.md)
 - [A slow reader cut its own page short](a-slow-reader-cut-its-page-short.md)
 - [A slow store got pushes refused, and the catalogs were blamed](slow-store-is-blamed-on-the-catalogs.md)
