@@ -25,6 +25,7 @@ The run's 429s came in five bursts of up to 1.4 s, each after a tenth of its tim
 | A race that beats its owner costs the budget only that part's share | Races in vain are waste, and stay as rare as they were |
 | A third of the gateways may be bypassed, and not a quarter | Three of eight were sometimes slow at once |
 | Each route has its own order of heirs | One disputed owner used to change the heirs of every other's routes |
+| A gateway without a range inherits a whole one | With 32 gateways and 500 routes, twelve have none. This wasn't timed |
 | A gateway that most others bypass gives up its own range, and packs for nobody | It needs its CPU for its own callers |
 | The intake's floor is 30 a second for each core, up to four | So few searches aren't what fills the cores |
 

@@ -12,10 +12,6 @@ type roster struct {
 
 // ownerOf returns who asks a route, which is nil for this gateway, and any owner that is bypassed for it.
 // This gateway keeps a route that seems lost, which would only come back from its owner.
-//
-// The routes of an owner that is bypassed are dealt out to the other owners. The gateways mostly agree on whom they
-// bypass, so such a route still gets one packet for all of their searches. If each asked it directly, it would get one from each.
-// A route has its own order of heirs, so gateways that disagree about one owner still agree about the routes of another.
 func (r *roster) ownerOf(route *Route) (to, bypassed *owner) {
 	if route == nil || route.seemsGone() {
 		return nil, nil
@@ -25,12 +21,25 @@ func (r *roster) ownerOf(route *Route) (to, bypassed *owner) {
 	if r.inUse[home] {
 		return r.gateways[home], nil
 	}
-	others := ranges - 1
-	for turn := range others {
-		heir := (home + 1 + (route.index+turn)%others) % ranges
-		if r.inUse[heir] {
-			return r.gateways[heir], r.gateways[home]
+	return r.heirOf(route, home, ranges), r.gateways[home]
+}
+
+// heirOf returns who asks a route whose owner is bypassed. The first so many gateways have ranges, and home is that owner's index.
+// A gateway without a range takes the whole of it. Otherwise its routes are dealt out to the other owners.
+//
+// The gateways mostly agree on whom they bypass, so such a route still gets one packet for all of their searches. If each asked it directly,
+// it would get one from each. A route has its own order of heirs, so those who disagree about one owner still agree about the routes of another.
+func (r *roster) heirOf(route *Route, home, ranges int) *owner {
+	if spares := len(r.gateways) - ranges; spares > 0 {
+		if spare := ranges + home%spares; r.inUse[spare] {
+			return r.gateways[spare]
 		}
 	}
-	return nil, r.gateways[home]
+	others := ranges - 1
+	for turn := range others {
+		if heir := (home + 1 + (route.index+turn)%others) % ranges; r.inUse[heir] {
+			return r.gateways[heir]
+		}
+	}
+	return nil
 }

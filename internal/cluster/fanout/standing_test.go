@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -126,17 +127,28 @@ func TestOnlyAnOwnerThatIsWorseThanTheRestIsBypassed(t *testing.T) {
 	}
 }
 
-func TestGatewaysThatDisagreeAboutOneOwnerAgreeOnTheHeirsOfAnother(t *testing.T) {
-	gateways := make([]*owner, 8)
-	for i := range gateways {
-		gateways[i] = &owner{}
+// heirsOfTheFirst returns who gets each route of the first of eight gateways, if it and some others are bypassed.
+func heirsOfTheFirst(ranges int, alsoBypassed ...int) (addresses []string) {
+	var r roster
+	for i := range 8 {
+		r.gateways = append(r.gateways, &owner{address: strconv.Itoa(i)})
+		r.inUse = append(r.inUse, i > 0 && !slices.Contains(alsoBypassed, i))
 	}
-	one := roster{gateways: gateways, inUse: []bool{false, true, true, true, true, true, true, true}}
-	two := roster{gateways: gateways, inUse: []bool{false, true, true, false, true, true, true, true}}
 	for index := range leastRange {
-		route := &Route{Peers: []*Peer{{}}, index: index, of: len(gateways) * leastRange}
-		first, _ := one.ownerOf(route)
-		second, _ := two.ownerOf(route)
-		require.Equal(t, first != gateways[3], first == second, "route %d", index)
+		heir, _ := r.ownerOf(&Route{Peers: []*Peer{{}}, index: index, of: ranges * leastRange})
+		addresses = append(addresses, heir.address)
 	}
+	return addresses
+}
+
+func TestGatewaysThatDisagreeAboutOneOwnerAgreeOnTheHeirsOfAnother(t *testing.T) {
+	disputing := heirsOfTheFirst(8, 3)
+	for i, heir := range heirsOfTheFirst(8) {
+		require.Equal(t, heir != "3", heir == disputing[i], "route %d", i)
+	}
+}
+
+func TestAGatewayWithoutARangeInheritsAWholeOne(t *testing.T) {
+	require.Equal(t, []string{"6"}, slices.Compact(heirsOfTheFirst(6)))
+	require.Subset(t, []string{"1", "2", "3", "4", "5"}, heirsOfTheFirst(6, 6))
 }
