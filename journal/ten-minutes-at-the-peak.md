@@ -33,3 +33,22 @@ The other two guesses found no support. The worst spans came before the checker 
 
 **Does bypassing an owner that stutters end the spells, and what is left of the tail?** It was built against gateways that a signal stops and wakes. Real stolen time takes single cores, and the machine's packets with them, which one machine can't stage.
 The same cluster holds the peak for five minutes, and each gateway's waits are read apart.
+
+**The spells are much smaller, and the goal is still missed.** This is one run of 270 s at 38899b19, on other machines, whose gateways lost less time on the whole.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| 126,293 searches, none given up | 43 ms | 118 ms | 178 ms |
+| A push is acknowledged | 0.45 s | 1.34 s | 1.67 s |
+| It is searchable | 0.97 s | 1.84 s | 2.18 s |
+
+| Time stolen from the worst gateway | Spans of 20 s | A page's p99 in the gateways |
+|---|---|---|
+| Under 20% | 9 | 84 to 112 ms |
+| 20 to 40% | 3 | 90, 107 and 139 ms |
+| Over 40% | 1 | 128 ms |
+
+What is left is the calm path, at p50; p99 in ms: Begin 4; 25, the hop 3; 21, the wait for a departure 4; 19, its calls 10; 41, and so the slowest of eight parts 30; 86. The two busiest gateways, which lost little time, had a p99 about 20 ms above the others'.
+
+The import took 43 s, where it had taken 27. On one gateway a write to the store took 5 s on average, and 1% of pushes got 503. The gateways were under half busy, and so were 12 of the 14 stores.
+The load was first started with a start time that had passed, and was ended after some seconds. That isn't in the figures.
