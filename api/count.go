@@ -28,7 +28,7 @@ type CountRequest struct {
 	Query string `json:"query"`
 	// Snapshot is as in SearchRequest.
 	Snapshot string `json:"snapshot,omitempty"`
-	// By is ByRepo, ByOrg or ByLanguage, or empty for the total alone.
+	// By is ByRepo, ByOrg, ByLanguage or ByRef, or empty for the total alone.
 	By string `json:"by,omitempty"`
 	// Limit is the most groups to list.
 	Limit     int `json:"limit,omitzero"`
@@ -37,8 +37,8 @@ type CountRequest struct {
 
 // Normalize fills in the defaults, and returns an *Error if a field is out of range.
 func (r *CountRequest) Normalize() error {
-	if r.By != "" && r.By != ByRepo && r.By != ByOrg && r.By != ByLanguage {
-		return Errorf(CodeInvalidRequest, "Leave it out for the total alone.", "by is %.40q, but must be repo, org or language", r.By)
+	if r.By != "" && r.By != ByRepo && r.By != ByOrg && r.By != ByLanguage && r.By != ByRef {
+		return Errorf(CodeInvalidRequest, "Leave it out for the total alone.", "by is %.40q, but must be ref, repo, org or language", r.By)
 	}
 	const hint = "Leave it out for the default."
 	return cmp.Or(

@@ -847,7 +847,7 @@ components:
         stale: {$ref: "#/components/schemas/Stale"}
         cursor: {type: string, description: Resumes an export that ended at its deadline.}
 
-    By: {type: string, enum: [repo, org, language]}
+    By: {type: string, enum: [repo, org, language, ref]}
     GroupLimit: {type: integer, minimum: 1, maximum: 100000, default: 1000, description: The most groups to list.}
     Bound: {type: integer, format: int64, description: Given with an estimate. The true number lies between low and high 99 times in 100.}
     CountRequest:

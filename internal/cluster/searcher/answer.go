@@ -37,17 +37,12 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	view := j.begin.View
-	for batch := range slices.Chunk(ids, describeBatch) {
-		ctx, cancel := catalogContext(ctx, j.due)
-		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		for _, repo := range repos {
-			names[repo.Id] = repo
-		}
+	repos, err := j.describeIDs(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for _, repo := range repos {
+		names[repo.Id] = repo
 	}
 	for _, file := range files {
 		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool {
@@ -55,11 +50,25 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 				return false
 			}
 			unreadable.Inc()
-			slog.Error("a shard returned a location that the caller can't read", "repo", location.Repo, "epoch", view.AccessEpoch)
+			slog.Error("a shard returned a location that the caller can't read", "repo", location.Repo, "epoch", j.begin.View.AccessEpoch)
 			return true
 		})
 	}
 	return names, nil
+}
+
+// describeIDs returns the names of those of the repositories and refs that the caller may search.
+func (j *job) describeIDs(ctx context.Context, ids []uint32) (all []*wire.RepoName, _ error) {
+	for batch := range slices.Chunk(ids, describeBatch) {
+		ctx, cancel := catalogContext(ctx, j.due)
+		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, repos...)
+	}
+	return all, nil
 }
 
 // answer returns what follows the results that have been delivered.
@@ -125,6 +134,7 @@ func Lag(lag *wire.Lag) api.Lag {
 func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Location {
 	repo := names[location.Repo]
 	public := api.Location{Repo: repo.Name, Commit: repo.Commit}
+	_, public.Ref = api.SplitLongName(repo.Name)
 	public.Path, public.PathBase64 = api.EncodePath(string(location.Path))
 	return public
 }

@@ -37,6 +37,7 @@ const (
 
 var groupings = map[string]wire.CountRequest_By{
 	api.ByRepo: wire.CountRequest_REPO, api.ByOrg: wire.CountRequest_OWNER, api.ByLanguage: wire.CountRequest_LANGUAGE,
+	api.ByRef: wire.CountRequest_REPO,
 }
 
 // count counts in rounds. Each looks at a random part of all locations, whose size is
@@ -47,6 +48,8 @@ type count struct {
 	*job
 	*driver
 	by wire.CountRequest_By
+	// byRef keeps each ref apart from its repository.
+	byRef bool
 	// silent lists the shards that some round found missing. No later one waits for them.
 	silent roaring.Bitmap
 }
@@ -92,7 +95,7 @@ func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.Co
 	if err != nil {
 		return nil, err
 	}
-	c := &count{job: j, driver: d, by: groupings[req.By]}
+	c := &count{job: j, driver: d, by: groupings[req.By], byRef: req.By == api.ByRef}
 	best, err := c.run()
 	if err != nil {
 		return nil, err

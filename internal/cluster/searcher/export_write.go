@@ -77,6 +77,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 		for _, location := range file.Locations {
 			at := locate(location, names)
 			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
+			line.Ref = at.Ref
 			line.WebURL = api.WebURL(names[location.Repo].WebUrl)
 			if err := e.writeLine(ctx, &line, file); err != nil {
 				return err

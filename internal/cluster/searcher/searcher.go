@@ -17,6 +17,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -107,6 +108,10 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	defer cancel()
 	asked := time.Now()
 	begin, err := s.Catalog.Begin(ctx, req)
+	d.charged += microseconds(begin.GetRefsUs())
+	if api.HasCode(err, api.CodeTooManyRefs) {
+		d.charged += cost.MostRefsWork // A refusal doesn't say how far the catalog got.
+	}
 	if err != nil {
 		return nil, err
 	}

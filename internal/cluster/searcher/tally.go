@@ -42,19 +42,17 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	}
 	c.gaps.obstacles = query.Obstacles(r.Obstacles)
 
-	groups := sumGroups(r.Counts)
-	listed := groups[:min(len(groups), limit)]
-	if r.rate < 1 {
-		listed = slices.DeleteFunc(listed, func(g *wire.Group) bool { return g.Files < leastGroupHits })
+	list := c.largestGroups
+	if c.begin.View.Refs != nil && c.by == wire.CountRequest_REPO {
+		list = c.groupsOfRefs
 	}
-	resp := &api.CountResponse{Tally: tally(r.hits(), r.rate), Exact: r.rate == 1 && c.gaps.missing.IsEmpty()}
-	var err error
-	resp.Groups, err = c.nameGroups(listed, r.rate)
+	groups, hasMore, err := list(sumGroups(r.Counts), r, limit)
 	if err != nil {
 		return nil, err
 	}
+	resp := &api.CountResponse{Tally: tally(r.hits(), r.rate), Exact: r.rate == 1 && c.gaps.missing.IsEmpty(), Groups: groups}
 	// A sample may have missed a group altogether.
-	lacksGroups := c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || r.rate < 1)
+	lacksGroups := c.by != wire.CountRequest_NOTHING && (hasMore || r.rate < 1)
 	closing := c.closing(reason{api.ReasonGroups, lacksGroups})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
@@ -83,6 +81,16 @@ func sumGroups(counts []*wire.ShardCount) []*wire.Group {
 	})
 }
 
+// largestGroups names as many of the groups as an answer lists.
+func (c *count) largestGroups(groups []*wire.Group, r round, limit int) (_ []api.Group, hasMore bool, _ error) {
+	listed := groups[:min(len(groups), limit)]
+	if r.rate < 1 {
+		listed = slices.DeleteFunc(listed, func(g *wire.Group) bool { return g.Files < leastGroupHits })
+	}
+	named, err := c.nameGroups(listed, r.rate)
+	return named, len(listed) < len(groups), err
+}
+
 // nameGroups has the catalog name a repository of each group, which checks access a second time.
 func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, error) {
 	examples := &wire.File{}
@@ -107,10 +115,18 @@ func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, err
 		case wire.CountRequest_LANGUAGE:
 			name = group.Language
 		}
-		named = append(named, api.Group{Name: name, Tally: tally(group.Files, rate)})
+		one := api.Group{Name: name, Tally: tally(group.Files, rate)}
+		if c.byRef {
+			one.Commit = repo.Commit
+		}
+		named = append(named, one)
 	}
-	slices.SortFunc(named, func(a, b api.Group) int {
+	sortGroups(named)
+	return named, nil
+}
+
+func sortGroups(groups []api.Group) {
+	slices.SortFunc(groups, func(a, b api.Group) int {
 		return cmp.Or(cmp.Compare(b.Files, a.Files), strings.Compare(a.Name, b.Name))
 	})
-	return named, nil
 }

@@ -81,7 +81,8 @@ func found(c confidence, hint string, edits ...edit) *finding {
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	grepCommand, grepFlag, singleQuotes, escapedSpace, wrongName, splitLanguage, symbolType, languageWithoutDefinitions, foreignQualifier, regexFlags, wrongPath, excludedWord,
+	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions,
+	foreignQualifier, regexFlags, wrongPath, excludedWord,
 	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, missingSlashes, misleadingRegex, pastedPath,
 	fuzzyMark, pastedRepo,
 }

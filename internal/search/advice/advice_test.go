@@ -51,7 +51,8 @@ func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 		return slices.DeleteFunc(slices.Clone(readableRepos), func(repo string) bool { return path.Base(repo) != name })
 	}
 	for i, term := range q.Terms {
-		if (term.Kind == query.Repo || term.Kind == query.Org) && !isReadable(term) {
+		isAbsentRef := term.Kind == query.Ref && term.MatchesRef("refs/heads/absent")
+		if isAbsentRef || (term.Kind == query.Repo || term.Kind == query.Org) && !isReadable(term) {
 			facts.Absent = append(facts.Absent, uint32(i))
 		}
 	}

@@ -114,7 +114,7 @@ func nameHint(t query.Token, term query.Term) string {
 	case strings.HasSuffix(term.Name, ".git"):
 		return hint + " Names have no .git at the end."
 	case strings.Contains(t.Value, "@"):
-		return hint + " repo: takes no revision: each repository is searched at one commit."
+		return hint + " A branch or a tag goes in ref:."
 	}
 	return hint + " Check that the name is whole and rightly spelled, and that you are signed in."
 }

@@ -1,0 +1,75 @@
+package searcher
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// groupsOfRefs is largestGroups for a query that selects refs, by repository or by ref.
+//
+// Shards count each ref as a repository. Only its name tells whose it is, so every ref is named before
+// the largest groups are chosen. There are at most api.MaxRefsInScope. Default branches may be many more.
+func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed []api.Group, hasMore bool, _ error) {
+	selected, err := wire.DecodeBitmap(c.begin.View.Refs.Selected)
+	if err != nil {
+		return nil, false, err
+	}
+	damaged, err := wire.DecodeBitmap(c.begin.View.Damaged.GetRepos())
+	if err != nil {
+		return nil, false, err
+	}
+	foldsRefs := !c.byRef && slices.ContainsFunc(groups, func(group *wire.Group) bool { return wire.IsRef(group.Repo) })
+	files := map[uint32]uint64{}
+	var ids []uint32
+	take := func(id uint32) {
+		if wire.IsRef(id) || len(ids) < limit || (foldsRefs && selected.Contains(id)) {
+			ids = append(ids, id)
+		} else {
+			hasMore = true
+		}
+	}
+	for _, group := range groups {
+		files[group.Repo] = group.Files
+		take(group.Repo)
+	}
+	// Only a whole count shows that a ref has no match.
+	if c.byRef && r.rate == 1 && c.gaps.missing.IsEmpty() {
+		for _, id := range roaring.AndNot(selected, damaged).ToArray() {
+			if files[id] == 0 {
+				take(id)
+			}
+		}
+	}
+	// The catalog leaves out those that are unreadable or withheld, and so weren't searched.
+	repos, err := c.describeIDs(c.ctx, ids)
+	if err != nil {
+		return nil, false, err
+	}
+	listed = c.sumByName(repos, files, r.rate)
+	sortGroups(listed)
+	return listed[:min(len(listed), limit)], hasMore || len(listed) > limit, nil
+}
+
+func (c *count) sumByName(repos []*wire.RepoName, files map[uint32]uint64, rate float64) []api.Group {
+	sums := map[api.Group]uint64{}
+	for _, repo := range repos {
+		group := api.Group{Name: repo.Name, Commit: repo.Commit}
+		if !c.byRef {
+			parent, _ := api.SplitLongName(repo.Name)
+			group = api.Group{Name: parent}
+		}
+		sums[group] += files[repo.Id]
+	}
+	groups := make([]api.Group, 0, len(sums))
+	for group, hits := range sums {
+		if rate == 1 || hits >= leastGroupHits {
+			group.Tally = tally(hits, rate)
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
