@@ -3,6 +3,7 @@ package segment
 import (
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
@@ -11,6 +12,8 @@ const (
 	binCount = grams.Slots / binSlots
 	// linePostings fill a line of the processor's cache, and slabLines take 256 KB.
 	linePostings, slabLines = 16, 4096
+	// The processor is asked for a line of the log while linesAhead others are still to be copied.
+	linesAhead = 16
 )
 
 // bins divides postings by their slots' upper bits, and keeps their order within each bin.
@@ -79,7 +82,10 @@ func (b *bins) read(bin uint32, buffer []uint32) []uint32 {
 	count := b.counts[bin]
 	postings := slices.Grow(buffer[:0], int(count))[:count]
 	rest := postings
-	for _, line := range b.byBin[b.starts[bin]:][:count/linePostings] {
+	lines := b.byBin[b.starts[bin]:]
+	for i, line := range lines[:count/linePostings] {
+		ahead := lines[min(i+linesAhead, len(lines)-1)]
+		prefetch.Value(&b.log[ahead/slabLines][ahead%slabLines][0])
 		whole := b.log[line/slabLines][line%slabLines] // By way of a variable, it is copied without a call.
 		*(*[linePostings]uint32)(rest) = whole
 		rest = rest[linePostings:]

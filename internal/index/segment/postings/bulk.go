@@ -13,6 +13,9 @@ const Dropped = math.MaxUint32
 // data must hold the list's Size and Slack. It reports false if it finds that those bytes are no such list.
 func AppendRenumbered(dst []uint32, data []byte, count uint32, renumber []uint32) (_ []uint32, ok bool) {
 	universe, kept := uint32(len(renumber)), 0
+	if count >= leastForVectors {
+		return appendRenumberedInSteps(dst, data, count, renumber)
+	}
 	dst = slices.Grow(dst, int(count))
 	out := dst[len(dst):][:count]
 	if Dense(count, universe) {
@@ -21,6 +24,25 @@ func AppendRenumbered(dst []uint32, data []byte, count uint32, renumber []uint32
 		kept, ok = shapeOf(count, universe).renumber(out, data, renumber)
 	}
 	return dst[:len(dst)+kept], ok
+}
+
+// appendRenumberedInSteps decodes all values before it renumbers any, so that vectors can do the first.
+func appendRenumberedInSteps(dst []uint32, data []byte, count uint32, renumber []uint32) (_ []uint32, ok bool) {
+	start, universe := len(dst), uint32(len(renumber))
+	if Dense(count, universe) {
+		dst = appendOnes(dst, data, 0, uint(universe), 0)
+	} else {
+		s := shapeOf(count, universe)
+		dst = appendOnes(dst, data, s.highs, s.end, 0)
+		dst = dst[:start+addLows(dst[start:], data, s.lows, s.width, 0, universe)]
+	}
+	values, kept := dst[start:], 0
+	for _, value := range values {
+		number := renumber[value]
+		values[kept] = number
+		kept += isKept(number)
+	}
+	return dst[:start+kept], len(values) == int(count)
 }
 
 // isKept is 0 for Dropped, and otherwise 1. Which it is can't be predicted, so loops count instead of branching.

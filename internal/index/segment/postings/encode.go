@@ -109,18 +109,30 @@ func (s shape) putSkips(out []byte, values []uint32) {
 }
 
 func (s shape) putLows(out []byte, values []uint32) {
-	at, width := s.lows/8, s.width&31
-	mask := uint32(1)<<width - 1
-	var pending uint64
-	var filled uint
-	for _, v := range values {
-		pending |= uint64(v&mask) << (filled & 7)
-		filled += width
-		binary.LittleEndian.PutUint64(out[at:at+8:at+8], pending)
-		at += filled / 8
-		pending >>= filled & 56
-		filled &= 7
+	width := s.width & 31
+	mask, w := uint32(1)<<width-1, bitWriter{at: s.lows / 8}
+	// Each store waits for the one before, so it takes four values where they fit.
+	for ; 4*width <= span && len(values) >= 4; values = values[4:] {
+		first := values[0]&mask | values[1]&mask<<width
+		second := values[2]&mask | values[3]&mask<<width
+		w = w.put(out, uint64(first)|uint64(second)<<(2*width), 4*width)
 	}
+	for _, v := range values {
+		w = w.put(out, uint64(v&mask), width)
+	}
+}
+
+// bitWriter is a place in a list that is being written. The byte at it has so many bits filled, which are pending.
+type bitWriter struct {
+	at, filled uint
+	pending    uint64
+}
+
+// put writes up to span bits, and returns the place after them.
+func (w bitWriter) put(out []byte, value uint64, width uint) bitWriter {
+	pending, filled := w.pending|value<<(w.filled&7), w.filled+width
+	binary.LittleEndian.PutUint64(out[w.at:w.at+8:w.at+8], pending)
+	return bitWriter{w.at + filled/8, filled & 7, pending >> (filled & 56)}
 }
 
 func (s shape) putHighs(out []byte, values []uint32) {

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"math"
 	"slices"
 
 	"golang.org/x/sys/cpu"
@@ -13,11 +14,13 @@ var (
 	hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 	// decodesPerProbe values of a list are decoded and intersected in the time that it takes to look for one.
 	decodesPerProbe uint = DecodesPerProbe
+	// leastForVectors is the length from which a whole list is quicker to decode with them.
+	leastForVectors uint32 = math.MaxUint32
 )
 
 func init() {
 	if hasAVX512 {
-		decodesPerProbe = 16
+		decodesPerProbe, leastForVectors = 16, lanes
 	}
 }
 

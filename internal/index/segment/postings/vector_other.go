@@ -2,8 +2,13 @@
 
 package postings
 
+import "math"
+
 // decodesPerProbe values of a list are decoded and intersected in the time that it takes to look for one.
 const decodesPerProbe = DecodesPerProbe
+
+// leastForVectors is longer than any list.
+const leastForVectors = math.MaxUint32
 
 func appendOnes(dst []uint32, data []byte, start, end uint, first uint32) []uint32 {
 	return appendOnesPlain(dst, data, start, end, first)
