@@ -51,6 +51,7 @@ func shardCommand() *cobra.Command {
 			config.Self.Zone, config.Self.Weight, config.Self.Cores = place.zone, float32(place.weight), float32(config.Cores)
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
+				disk.SpareThreads(spareThreads)
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog = catalogclient.New(p.Pool, catalogs)

@@ -70,7 +70,7 @@ func (osFS) Open(name string) (ReadFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return FromVFS(file), nil
+	return local(file), nil
 }
 
 func (osFS) Remove(name string) error          { return os.Remove(name) }
