@@ -43,7 +43,12 @@ func (c *copying) noteRead() { c.earned += earnedByRead }
 
 func (c *copying) noteUses(blocks int) { c.earned += blocks / usesToEarn }
 
-func (c *copying) isDue() bool { return c.earned >= max(firstCopy, c.tried*copyGrowth) }
+// isDue takes the blocks that the list is expected to have in sight. A caller can bend that number, so it
+// holds back neither the first try, nor any for a list in more than usualSets.
+func (c *copying) isDue(expected int) bool {
+	isHopeless := c.tried > 0 && c.sets <= usualSets && expected > c.earned
+	return c.earned >= max(firstCopy, c.tried*copyGrowth) && !isHopeless
+}
 
 // tryCopy gives a list all its blocks in the view's sight, unless they are more than it has earned.
 func (s *Segment) tryCopy(seen *seenList) {
