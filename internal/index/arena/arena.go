@@ -37,17 +37,15 @@ func (a *Arena[T]) Clone(values []T) []T {
 }
 
 // Reset takes back all values, so nothing may use them afterwards. The arena grows if it was too small.
-func (a *Arena[T]) Reset() {
-	clear(a.given)
-	a.ResetUncleared(maxBytes)
-}
+func (a *Arena[T]) Reset() { a.ResetKeeping(maxBytes) }
 
-// ResetUncleared is Reset for an arena that may grow to so many bytes, and whose users need no zeros. Its values must hold no pointers.
-func (a *Arena[T]) ResetUncleared(bytes int) {
+// ResetKeeping is Reset for an arena that may grow to so many bytes.
+func (a *Arena[T]) ResetKeeping(bytes int) {
 	var value T
 	most := bytes / int(unsafe.Sizeof(value))
 	if min(a.asked, most) > cap(a.given) {
 		a.given = make([]T, 0, min(2*a.asked, most))
 	}
+	clear(a.given)
 	a.given, a.asked = a.given[:0], 0
 }

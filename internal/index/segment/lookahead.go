@@ -2,7 +2,6 @@ package segment
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/prefetch"
@@ -179,13 +178,11 @@ func (v *Sight) PreloadTables() {
 	prefetch.Slice(v.blocks.pages[:min(len(v.blocks.pages), fewPages)])
 }
 
-// PreloadPages asks for the first stored word of each page of a small sight's blocks.
+// PreloadPages asks for the start of each page of a small sight's blocks.
 func (v *Sight) PreloadPages() {
 	if len(v.blocks.pages) <= fewPages {
 		for _, page := range v.blocks.pages {
-			if page.mixed != 0 {
-				prefetch.Value(&page.words[bits.TrailingZeros64(page.mixed)])
-			}
+			prefetch.Value(&page.used)
 		}
 	}
 }

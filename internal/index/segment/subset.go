@@ -1,47 +1,35 @@
 package segment
 
 import (
-	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 )
 
 const wordsPerPage, numbersPerPage = 64, 64 * wordsPerPage
 
 // Subset is some of the numbers below a limit. It is a bitmap in pages, which a fork shares until it changes them.
 // It is an Iterator that keeps no place, so it may be shared once nothing changes it.
-//
-// A full shard's sights take over a megabyte, which no request finds in the processor's cache. But most of their words have
-// all their numbers or none, and the table of pages says which. Only the other words are stored, read or copied.
 type Subset struct {
-	pages []subsetPage
-	// origin has the pages as they were at the fork. Their words belong to others.
-	origin  []subsetPage
+	// pages has emptyPage for most that are empty.
+	pages []*subsetPage
+	// origin has the pages as they were at the fork. Those belong to others.
+	origin  []*subsetPage
 	size    int
 	scratch *Scratch
 }
 
 type subsetPage struct {
-	// These have a bit for each word that has all its numbers, and for each that has only some.
-	full, mixed uint64
-	// words means nothing but for the mixed ones. It may be nil if there is none.
-	words *pageWords
+	// used has a bit for each word that isn't zero.
+	used  uint64
+	words [wordsPerPage]uint64
 }
 
-type pageWords [wordsPerPage]uint64
-
-// word takes an index in the Subset, or in the page.
-func (p *subsetPage) word(index uint32) uint64 {
-	if p.mixed>>(index%wordsPerPage)&1 != 0 {
-		return p.words[index%wordsPerPage]
-	}
-	return -(p.full >> (index % wordsPerPage) & 1)
-}
+// emptyPage spares readers a test that the processor can't predict. Nothing changes it.
+var emptyPage = new(subsetPage)
 
 // NewSubset returns an empty one.
 func NewSubset(limit uint32) Subset {
-	pages := make([]subsetPage, limit/numbersPerPage+1)
+	pages := slices.Repeat([]*subsetPage{emptyPage}, int(limit/numbersPerPage+1))
 	return Subset{pages: pages, origin: pages}
 }
 
@@ -52,66 +40,49 @@ func (s *Subset) Fork(sc *Scratch) Subset {
 
 // ownPage returns a page that no other Subset has.
 func (s *Subset) ownPage(index uint32) *subsetPage {
-	if s.pages[index].words == s.origin[index].words {
-		s.copyPage(index)
+	if page := s.pages[index]; page != s.origin[index] {
+		return page
 	}
-	return &s.pages[index]
+	return s.copyPage(index)
 }
 
-func (s *Subset) copyPage(index uint32) {
+func (s *Subset) copyPage(index uint32) (page *subsetPage) {
 	sharesTable := &s.pages[0] == &s.origin[0]
-	var words *pageWords
 	if s.scratch == nil {
-		words = new(pageWords)
+		page = new(subsetPage)
 	} else {
-		words = s.scratch.pages.New()
+		page = s.scratch.pages.New()
 	}
 	if sharesTable && s.scratch == nil {
 		s.pages = slices.Clone(s.pages)
 	} else if sharesTable {
 		s.pages = s.scratch.pageTables.Clone(s.pages)
 	}
-	page := &s.pages[index]
-	for mixed := page.mixed; mixed != 0; mixed &= mixed - 1 {
-		i := bits.TrailingZeros64(mixed)
-		words[i] = page.words[i]
-	}
-	page.words = words
+	// A small part uses only the first words, and the rest would come from memory.
+	shared := s.origin[index]
+	page.used = shared.used
+	copy(page.words[:], shared.words[:bits.Len64(shared.used)])
+	s.pages[index] = page
+	return page
 }
 
 // word has a bit for each of the 64 numbers from 64*index on.
-func (s *Subset) word(index uint32) uint64 { return s.pages[index/wordsPerPage].word(index) }
+func (s *Subset) word(index uint32) uint64 {
+	return s.pages[index/wordsPerPage].words[index%wordsPerPage]
+}
 
-// mask clears what it lacks from some words of a bitmap, which begin at an index.
-func (s *Subset) mask(words []uint64, first uint32) {
-	for len(words) > 0 {
-		page, within := &s.pages[first/wordsPerPage], first%wordsPerPage
-		count := min(uint32(len(words)), wordsPerPage-within)
-		for lacking := bitsBetween(within, within+count) &^ page.full; lacking != 0; lacking &= lacking - 1 {
-			i := uint32(bits.TrailingZeros64(lacking))
-			words[i-within] &= page.word(i)
-		}
-		words, first = words[count:], first+count
-	}
+// wordsFrom returns word(index), and some of those after it.
+func (s *Subset) wordsFrom(index uint32) []uint64 {
+	return s.pages[index/wordsPerPage].words[index%wordsPerPage:]
 }
 
 // addWord takes some bits, and not none.
 func (s *Subset) addWord(index uint32, numbers uint64) {
-	page, i := s.ownPage(index/wordsPerPage), index%wordsPerPage
-	had := page.words[i]&-(page.mixed>>i&1) | -(page.full >> i & 1)
-	s.size += bits.OnesCount64(numbers &^ had)
-	page.set(i, had|numbers)
-}
-
-func (p *subsetPage) set(index uint32, word uint64) {
-	bit := uint64(1) << (index % wordsPerPage)
-	p.words[index%wordsPerPage] = word
-	p.full, p.mixed = p.full&^bit, p.mixed&^bit
-	if word == math.MaxUint64 {
-		p.full |= bit
-	} else if word != 0 {
-		p.mixed |= bit
-	}
+	page := s.ownPage(index / wordsPerPage)
+	word := &page.words[index%wordsPerPage]
+	s.size += bits.OnesCount64(numbers &^ *word)
+	*word |= numbers
+	page.used |= 1 << (index % wordsPerPage)
 }
 
 // Has takes a number below the limit.
@@ -127,11 +98,20 @@ func (s *Subset) AddRange(first, end uint32) {
 	}
 }
 
-// AddAll takes numbers below the limit.
+// AddAll takes numbers below the limit. A request adds each of its caller's private files, so the loop calls nothing.
 func (s *Subset) AddAll(numbers []uint32) {
+	added := 0
 	for _, n := range numbers {
-		s.Add(n)
+		page := s.pages[n/numbersPerPage]
+		if page == s.origin[n/numbersPerPage] {
+			page = s.copyPage(n / numbersPerPage)
+		}
+		index := n / 64 % wordsPerPage
+		added += int(^page.words[index] >> (n % 64) & 1)
+		page.words[index] |= 1 << (n % 64)
+		page.used |= 1 << index
 	}
+	s.size += added
 }
 
 // bitsBetween returns the bits of [first, end) in the word that has first.
@@ -144,7 +124,11 @@ func (s *Subset) Remove(n uint32) {
 	if !s.Has(n) {
 		return
 	}
-	s.ownPage(n/numbersPerPage).set(n/64, s.word(n/64)&^(1<<(n%64)))
+	page, index := s.ownPage(n/numbersPerPage), n/64%wordsPerPage
+	page.words[index] &^= 1 << (n % 64)
+	if page.words[index] == 0 {
+		page.used &^= 1 << index
+	}
 	s.size--
 }
 
@@ -168,10 +152,9 @@ func (s *Subset) Seek(n uint32) uint32 {
 	}
 	laterWords := ^uint64(1) << (n / 64 % wordsPerPage)
 	for index := n / numbersPerPage; int(index) < len(s.pages); index++ {
-		page := &s.pages[index]
-		if used := (page.full | page.mixed) & laterWords; used != 0 {
-			word := uint32(bits.TrailingZeros64(used))
-			return index*numbersPerPage + word*64 + uint32(bits.TrailingZeros64(page.word(word)))
+		if page := s.pages[index]; page.used&laterWords != 0 {
+			word := uint32(bits.TrailingZeros64(page.used & laterWords))
+			return index*numbersPerPage + word*64 + uint32(bits.TrailingZeros64(page.words[word]))
 		}
 		laterWords = ^uint64(0)
 	}
@@ -199,24 +182,10 @@ func appendBits(dst []uint32, first uint32, word uint64) []uint32 {
 
 // keep drops the numbers that it lacks, in place.
 func (s *Subset) keep(numbers []uint32) []uint32 {
-	const atOnce = 128
-	var has, unsure [atOnce]uint8
 	kept, pages := 0, s.pages
-	for rest := numbers; len(rest) > 0; rest = rest[min(len(rest), atOnce):] {
-		some, count := rest[:min(len(rest), atOnce)], uint64(0)
-		for i, n := range some {
-			page, word := &pages[n/numbersPerPage], n/64%wordsPerPage
-			has[i], unsure[count%atOnce] = uint8(page.full>>word), uint8(i)
-			count += page.mixed >> word & 1
-		}
-		for _, i := range unsure[:count] {
-			n := some[i]
-			has[i%atOnce] = uint8(*(*uint64)(unsafe.Add(unsafe.Pointer(pages[n/numbersPerPage].words), n/64%wordsPerPage*8)) >> (n % 64))
-		}
-		for i, n := range some {
-			numbers[kept] = n
-			kept += int(has[i] & 1)
-		}
+	for _, n := range numbers {
+		numbers[kept] = n
+		kept += int(pages[n/numbersPerPage].words[n/64%wordsPerPage] >> (n % 64) & 1)
 	}
 	return numbers[:kept]
 }

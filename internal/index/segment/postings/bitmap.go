@@ -32,12 +32,17 @@ func (m *Bitmap) Empty() bool { return m.union == 0 }
 // IntersectBytes clears the values whose bits are clear in a stored bitmap, which Slack must follow.
 func (m *Bitmap) IntersectBytes(bitmap []byte) { m.intersect(bitmap[m.first/8:]) }
 
-// Mask lets a function clear some values. That gets their words, and the index that the first has in a whole bitmap.
-func (m *Bitmap) Mask(mask func(words []uint64, first uint32)) {
-	mask(m.words, m.first/64)
+// IntersectWords is IntersectBytes for a bitmap of which a function returns one word or more, from an index on.
+func (m *Bitmap) IntersectWords(wordsFrom func(index uint32) []uint64) {
 	var union uint64
-	for _, word := range m.words {
-		union |= word
+	for done := 0; done < len(m.words); {
+		others := wordsFrom(m.first/64 + uint32(done))
+		own := m.words[done:min(done+len(others), len(m.words))]
+		for i := range own {
+			own[i] &= others[i]
+			union |= own[i]
+		}
+		done += len(own)
 	}
 	m.union = union
 }
