@@ -1,10 +1,13 @@
 package fanout
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
@@ -47,5 +50,19 @@ func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
 			time.Sleep(hedgeStep)
 		}
 		require.InDelta(t, int(savedEarlyHedges+time.Second/earlyHedgeEvery), early, 2)
+	})
+}
+
+func TestACancelledSearchDelaysNoOther(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		searcher := &c.gateways[0]
+		for i := range c.gateways {
+			c.gateways[i].in.slowBy(2 * time.Millisecond)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond/2, cancel)
+		searcher.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards}, 0)
+		require.Equal(t, []int{1, leastRange}, []int{int(searcher.departures.count), searcher.departures.routes})
 	})
 }
