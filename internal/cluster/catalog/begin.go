@@ -88,13 +88,14 @@ func (b beginning) askWitnesses() *headRead {
 	return b.join(&b.barrier.seen, b.Log.Seen)
 }
 
-// mayBeProvisional reports whether such an answer would save time, and is likely to hold.
+// mayBeProvisional reports whether such an answer would save time, and is likely to hold. It isn't while the
+// leader is appending, since a follower may get the entry first, and tell the witnesses.
 func (b beginning) mayBeProvisional() bool {
 	if !b.req.TakesProvisional || !b.barrier.seen.isFar() {
 		return false
 	}
 	meta := b.state.Meta()
-	return meta.Leader == b.name && meta.Epoch >= b.Log.LastAppended()
+	return meta.Leader == b.name && meta.Epoch >= b.proposed.Load()
 }
 
 func (b beginning) catchUpWith(ctx context.Context, witnessed *headRead) error {

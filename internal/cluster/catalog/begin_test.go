@@ -107,6 +107,7 @@ func TestADeposedLeadersAnswerIsNeverConfirmed(t *testing.T) {
 		for range farAfter {
 			r.barrier.seen.end(&headRead{done: make(chan struct{})})
 		}
+		r.proposed.Store(0)
 		stale := deposed.beginHastily()
 		require.Less(t, stale.Head, answered)
 		require.GreaterOrEqual(t, follows.confirm(stale).Head, answered)
@@ -130,7 +131,7 @@ func TestAnAnswerFromAnotherHistoryIsNotConfirmed(t *testing.T) {
 
 func TestAFollowerConfirmsWhenTheLeaderDiesInBetween(t *testing.T) {
 	runFarFromWitnesses(t, func(t *testing.T, leads, _ *member) {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*catalogclient.SearchHedge)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*catalogclient.ConfirmationHedge)
 		defer cancel()
 		first, err := leads.Begin(ctx, hastyRequest(admin))
 		require.NoError(t, err)

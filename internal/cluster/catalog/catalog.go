@@ -153,6 +153,8 @@ type replica struct {
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.
 	appended   log.Position
 	appendedAt time.Time
+	// proposed is the epoch of the last entry that it has begun to append.
+	proposed atomic.Uint64
 	// overlap is set while that entry may be unapplied. Only lead uses it.
 	overlap *overlap
 	// applied fires after each entry.

@@ -92,7 +92,6 @@ type member struct {
 	// Each delays what passes: from the client, to the log, and back from the log.
 	fromClient, toLog, fromLog gate
 	heads, calls               atomic.Int64
-	lastAppended               atomic.Uint64
 	// cutFromStore fails its reads and writes of objects, and cannotCheckpoint only the uploads of its checkpoints.
 	cutFromStore, cannotCheckpoint atomic.Bool
 	// nextStampHangs leaves its next look at a stamp unanswered.
@@ -364,8 +363,6 @@ func (l link) Seen(ctx context.Context) (log.Position, error) {
 	return through(ctx, l, func() (log.Position, error) { return l.Log.Seen(ctx) })
 }
 
-func (l link) LastAppended() uint64 { return l.lastAppended.Load() }
-
 func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
 	return through(ctx, l, func() (log.Entry, error) {
 		if l.logFull.Load() {
@@ -374,7 +371,6 @@ func (l link) Append(ctx context.Context, after log.Position, payload, anchor []
 		entry, err := l.Log.Append(ctx, after, payload, anchor)
 		if batch := (&wire.Batch{}); err == nil && batch.UnmarshalVT(payload) == nil {
 			l.visible.Store(max(l.visible.Load(), batch.Visible))
-			l.lastAppended.Store(entry.Epoch)
 		}
 		return entry, err
 	})

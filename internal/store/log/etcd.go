@@ -28,9 +28,7 @@ type Etcd struct {
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.
 	seen atomic.Uint64
-	// appended is for LastAppended.
-	appended atomic.Uint64
-	page     pageSize
+	page pageSize
 }
 
 // NewEtcd returns the log held by the members at addrs, of which there must be
@@ -132,9 +130,6 @@ func (l *Etcd) Append(ctx context.Context, after Position, payload, anchor []byt
 	return l.write(ctx, after, after.Next(payload), anchor)
 }
 
-// LastAppended implements Log. It has an entry before this client tells the witnesses of it.
-func (l *Etcd) LastAppended() uint64 { return l.appended.Load() }
-
 // Start gives an empty log its first entry, at any epoch.
 func (l *Etcd) Start(ctx context.Context, entry Entry, anchor []byte) error {
 	_, err := l.write(ctx, Position{}, entry, anchor)
@@ -182,7 +177,6 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 			return Entry{}, ErrConflict
 		}
 	}
-	l.appended.Store(entry.Epoch)
 	if _, err := l.witness(ctx, entry.Position); err != nil {
 		return Entry{}, err
 	}

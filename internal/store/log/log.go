@@ -59,9 +59,6 @@ type Log interface {
 	// there is success, so a call may be repeated. After any error but
 	// ErrConflict the entry may have landed, or may yet.
 	Append(ctx context.Context, after Position, payload, anchor []byte) (Entry, error)
-	// LastAppended returns the epoch of the last entry that Append has added, or 0. It asks nobody,
-	// and may know of the entry before Append returns.
-	LastAppended() uint64
 	// Follow passes on each later entry, and waits out outages. It ends with ctx's
 	// error, each's, ErrTrimmed, ErrDamaged, ErrMoved or ErrForked (also if the head is behind after).
 	Follow(ctx context.Context, after Position, each func(Entry) error) error

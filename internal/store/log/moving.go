@@ -205,9 +205,6 @@ func (m *Moving) Append(ctx context.Context, after Position, payload, anchor []b
 	return atCurrent(ctx, m, func(l *Etcd) (Entry, error) { return l.Append(ctx, after, payload, anchor) })
 }
 
-// LastAppended implements Log.
-func (m *Moving) LastAppended() uint64 { return m.current().LastAppended() }
-
 // Read implements Log.
 func (m *Moving) Read(ctx context.Context, from uint64) ([]Entry, error) {
 	return m.current().Read(ctx, from)

@@ -108,7 +108,6 @@ func TestAnyMajorityHasSeenWhatWasHandedOut(t *testing.T) {
 	fronts[2].witness.Store(nil)
 	_, err = l.Append(t.Context(), first.Position, []byte("second"), nil)
 	require.ErrorContains(t, err, "no majority")
-	require.Equal(t, first.Epoch+1, l.LastAppended())
 	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	entries, _ := follow(brief, l, first.Position, 1)

@@ -31,6 +31,9 @@ const (
 	// Such early hedges come out of a budget, which holds up to savedHedges.
 	SearchHedge = 10 * time.Millisecond
 	savedHedges = 20
+	// ConfirmationHedge is about as long as the round that runs meanwhile. Another replica has to ask the witnesses
+	// anew, and so may replace an answer that the first would have confirmed.
+	ConfirmationHedge = 30 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
 	retryPause = 50 * time.Millisecond
 	// callTimeout outlasts an election in etcd followed by one among catalogs.
@@ -80,11 +83,11 @@ func read[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], re
 }
 
 // readForSearch hedges sooner than read does.
-func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, m method[Req, Resp], req Req) (Resp, error) {
+func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay time.Duration, m method[Req, Resp], req Req) (Resp, error) {
 	began := time.Now()
 	c.hedges.Earn(1)
 	mayHedge := func() bool { return time.Since(began) >= readHedge || c.hedges.Spend(savedHedges) }
-	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: SearchHedge, MayHedge: mayHedge, Limit: callTimeout}, m, req)
+	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: delay, MayHedge: mayHedge, Limit: callTimeout}, m, req)
 }
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
@@ -166,7 +169,7 @@ func (c *Client) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 
 // Identify says whose some tokens are.
 func (c *Client) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	return readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Identify, req)
+	return readForSearch(ctx, c, &c.beginReplica, SearchHedge, wire.CatalogClient.Identify, req)
 }
 
 // GetCheckpoints lists a shard's checkpoints. It may fail with release.ErrOutdated.

@@ -95,7 +95,11 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 		KnownDamaged: damaged.GetHash(), TakesProvisional: req.TakesProvisional, Confirm: req.Confirm,
 	}
 	req.Known, req.KnownHash = c.names.known()
-	begin, err := readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Begin, req)
+	hedgeAfter := SearchHedge
+	if req.Confirm != nil {
+		hedgeAfter = ConfirmationHedge
+	}
+	begin, err := readForSearch(ctx, c, &c.beginReplica, hedgeAfter, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +136,7 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 	if len(rest) == 0 {
 		return found, nil
 	}
-	resp, err := readForSearch(ctx, c, &c.reader, wire.CatalogClient.Describe, &wire.DescribeRequest{
+	resp, err := readForSearch(ctx, c, &c.reader, SearchHedge, wire.CatalogClient.Describe, &wire.DescribeRequest{
 		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, AccessHash: view.AccessHash,
 		Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
 	})

@@ -130,10 +130,3 @@ func (l *Log) Members(context.Context) []log.Member {
 
 // Seen returns the newest position.
 func (l *Log) Seen(ctx context.Context) (log.Position, error) { return l.Head(ctx) }
-
-// LastAppended returns the newest epoch.
-func (l *Log) LastAppended() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.head.Epoch
-}
