@@ -86,13 +86,14 @@ func (p *page) gatherConfirmed() error {
 	if p.confirmation == nil {
 		return outcome
 	}
-	begin, err := p.confirmation.await()
-	if err != nil {
-		return err
-	}
-	if begin.Confirms {
+	if p.holds() {
 		heldBegins.Inc()
 		return outcome
+	}
+	begin, err := p.confirmation.await()
+	p.charged += refsWork(begin, err) - refsWork(p.begin, nil)
+	if err != nil {
+		return err
 	}
 	replacedBegins.Inc()
 	p.job = p.newJob(p.driver, p.caller, p.query, begin)

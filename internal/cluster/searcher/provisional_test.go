@@ -24,6 +24,8 @@ type hasty struct {
 	refusal error
 	// hasNoScope leaves the provisional answer without shards, and isCostly makes the query hopeless there.
 	hasNoScope, isCostly bool
+	// refsUs is that of the provisional answer.
+	refsUs uint64
 	// epochs has that of each round.
 	epochs []uint64
 }
@@ -36,6 +38,7 @@ func (h *hasty) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginR
 	begin, err := h.world.Begin(ctx, req)
 	if req.TakesProvisional {
 		begin.Provisional, begin.Scoped = &wire.Provisional{}, h.hasNoScope
+		begin.RefsUs = h.refsUs
 	}
 	return begin, err
 }
@@ -102,6 +105,7 @@ func TestNothingShowsOfARoundWhoseSnapshotDoesNotHold(t *testing.T) {
 			"has hits":      {world: newWorld(4, 20)},
 			"is slow":       {world: newWorld(4, 20), roundTakes: 50 * confirmTakes},
 			"is too broad":  {world: newWorld(4, 0), isCostly: true},
+			"covers refs":   {world: newWorld(4, 0), refsUs: 1000},
 			"lacks a shard": {world: lacking},
 		} {
 			require.Equal(t, want, ask(h), "the round %s", round)

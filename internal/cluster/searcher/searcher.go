@@ -108,10 +108,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	defer cancel()
 	asked := time.Now()
 	begin, err := s.Catalog.Begin(ctx, req)
-	d.charged += microseconds(begin.GetRefsUs())
-	if api.HasCode(err, api.CodeTooManyRefs) {
-		d.charged += cost.MostRefsWork // A refusal doesn't say how far the catalog got.
-	}
+	d.charged += refsWork(begin, err)
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +118,14 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 		j.confirmation = s.beginConfirming(d, req, begin.Provisional)
 	}
 	return j, nil
+}
+
+// refsWork returns what the catalog spent on a query's refs, given the outcome of Begin.
+func refsWork(begin *wire.BeginResponse, err error) time.Duration {
+	if api.HasCode(err, api.CodeTooManyRefs) {
+		return cost.MostRefsWork // A refusal doesn't say how far the catalog got.
+	}
+	return microseconds(begin.GetRefsUs())
 }
 
 func (s *Searcher) newJob(d *driver, who *wire.Credentials, q *query.Query, begin *wire.BeginResponse) *job {
