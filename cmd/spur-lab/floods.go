@@ -13,7 +13,7 @@ import (
 const killInFlood = "kill a gateway, a catalog and a shard process in the middle of it"
 
 func pushFloodCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "push-flood", Short: "Multiply the pushes for a while, beside searches and one person's pushes"}
+	cmd := &cobra.Command{Use: "push-flood", Short: "Multiply the pushes for a while, beside searches and some people's pushes"}
 	traffic := load.Peak
 	rateFlags(cmd, &traffic)
 	cmd.Flags().DurationVar(&traffic.Duration, "phase", 20*time.Second, "the length of the flood")

@@ -17,10 +17,10 @@ import (
 	"github.com/spur-search/spur/internal/lab/load"
 )
 
-// personEvery is the pause between one person's pushes during a flood.
-const personEvery = 200 * time.Millisecond
+// So many people push beside a flood, each with a pause of personEvery. One alone would give a phase only one or two samples.
+const people, personEvery = 5, time.Second
 
-// flood is traffic that has been played, with one person's pushes beside it.
+// flood is traffic that has been played, with some people's pushes beside it.
 type flood struct {
 	load.Run
 	began  time.Time
@@ -83,10 +83,14 @@ func (s *Stage) flood(ctx context.Context, traffic load.Traffic) (*flood, error)
 	defer stop()
 	f := &flood{began: time.Now()}
 	var beside errgroup.Group
-	beside.Go(func() (err error) {
-		f.person, err = s.pushAsPerson(ctx, f.began.Add(traffic.Duration))
-		return err
-	})
+	var byPerson [people][]load.Sample
+	for i := range byPerson {
+		beside.Go(func() (err error) {
+			wait.Sleep(ctx, time.Duration(i)*personEvery/people)
+			byPerson[i], err = s.pushAsPerson(ctx, f.began.Add(traffic.Duration))
+			return err
+		})
+	}
 	beside.Go(func() error {
 		wait.Sleep(ctx, traffic.Duration/3)
 		return errors.Join(s.kill("gateway", 1), s.kill("catalog", 1), s.kill("shard", 1))
@@ -95,12 +99,13 @@ func (s *Stage) flood(ctx context.Context, traffic load.Traffic) (*flood, error)
 	if err := errors.Join(beside.Wait(), f.Err()); err != nil {
 		return nil, err
 	}
+	f.person = slices.Concat(byPerson[:]...)
 	after, err := s.Settle(ctx, false)
 	if err != nil {
 		return nil, err
 	}
 	pushes := load.Summarize(f.Samples, load.ClassPush)
-	acknowledged, created := pushes.Count()-pushes.Bad, int(after.Repos-before.Repos)-1
+	acknowledged, created := pushes.Count()-pushes.Bad, int(after.Repos-before.Repos)-people
 	if eachCreates := traffic.CopiedFiles > 0 || traffic.Pushes == 0; eachCreates && created < acknowledged {
 		return nil, fmt.Errorf("%d new repositories were acknowledged, and there are %d", acknowledged, created)
 	}
@@ -110,7 +115,7 @@ func (s *Stage) flood(ctx context.Context, traffic load.Traffic) (*flood, error)
 
 // pushAsPerson rewrites the one file of a repository with an owner of its own, and checks that a search then finds only that version.
 func (s *Stage) pushAsPerson(ctx context.Context, until time.Time) (samples []load.Sample, _ error) {
-	repo := fmt.Sprintf("person/%x", rand.Uint64())
+	repo := fmt.Sprintf("person%x/notes", rand.Uint64())
 	plant, _ := s.Corpus.Repo(s.Corpus.Repos - 1).PlantFile()
 	for ok := true; ok; ok = time.Now().Before(until) && wait.Sleep(ctx, personEvery) {
 		commit, file := fmt.Sprintf("version%x", rand.Uint64()), plant
