@@ -35,7 +35,8 @@ var errFull = errors.New("earlier pushes have yet to be written to the disk")
 
 // staging is one push on its way into one replica.
 type staging struct {
-	push *wire.Push
+	push  *wire.Push
+	owner uint32
 	// slice is the shard under which its bundles have the replica's part.
 	slice uint32
 	// mayBeOnDisk says that the folder may have staged it before the replica was opened.
@@ -59,6 +60,8 @@ type staging struct {
 type share struct {
 	*staging
 	ref *wire.BundleRef
+	// isCrowded is set by crowds.
+	isCrowded bool
 }
 
 // weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
@@ -77,19 +80,20 @@ func (r *replica) stage(pushes []*wire.Push) {
 	small := map[string][]share{}
 	for _, push := range pushes {
 		s := &staging{push: push, slice: r.sliceOf(push), mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
+		s.owner = r.feed.table.Owner(r.feed.table.Word(push.Repo, r.feed.table.Epoch()))
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
 		if len(push.Bundles) == 1 && push.Bytes < smallPush {
 			ref := push.Bundles[0]
-			small[ref.Object] = append(small[ref.Object], share{s, ref})
+			small[ref.Object] = append(small[ref.Object], share{staging: s, ref: ref})
 			continue
 		}
 		var next atomic.Int32
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					r.stageLarge(share{s, push.Bundles[i-1]})
+					r.stageLarge(share{staging: s, ref: push.Bundles[i-1]})
 				}
 			})
 		}
@@ -129,7 +133,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return nil
 		}
 		if lane == r.feed.smallLane {
-			leave, err := r.feed.crowds.admit(ctx, r.owned(shares))
+			leave, err := r.feed.crowds.admit(ctx, shares)
 			if err != nil {
 				return err
 			}
@@ -169,14 +173,6 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	}
 }
 
-func (r *replica) owned(shares []share) []ownedPush {
-	table, pushes := r.feed.table, make([]ownedPush, len(shares))
-	for i, s := range shares {
-		pushes[i] = ownedPush{table.Owner(table.Word(s.push.Repo, table.Epoch())), s.push.Seq}
-	}
-	return pushes
-}
-
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
 		r.retire(r.engine.RehearsePublication(s.ctx, s.push.Seq)) // Any other failure only leaves the work to the step.
@@ -192,18 +188,18 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	for _, op := range r.ownOps(shares[0].slice, slice.Ops) {
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
-	for _, s := range shares {
+	return r.feed.crowds.stageInTurn(r.ctx, shares, func(s share) error {
 		if inSmallLane && r.engine.NamedBytes(ops[s.ref.Tag]) >= smallPush {
 			// It only looked small. Reading what it names mustn't hold up those that are.
 			s.left.Add(1)
-			r.tasks.Go(func() { r.stageLarge(s) })
-			continue
+			r.tasks.Go(func() { r.stageLarge(share{staging: s.staging, ref: s.ref}) })
+			return nil
 		}
 		if err := r.engine.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
 			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // pushStates returns ReplicaReport.pushes and under_way_from. The caller holds mu.
