@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/trickle"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
@@ -42,6 +44,8 @@ const (
 	freeHedges = 1
 	// rounds is how many times each host is asked, unless the store says to slow down.
 	rounds = 2
+	// firstPause is about the time of a write. It doubles with each failure.
+	firstPause = 200 * time.Millisecond
 	// throttledFor is how long a request goes on while the store says to slow down.
 	throttledFor = 30 * time.Second
 	// slowDown is S3's code for that.
@@ -96,7 +100,7 @@ func (a *attempt) extend(transfer time.Duration) {
 func try[T any](ctx context.Context, h *hosts, hedgeDelay time.Duration, do func(*attempt) (T, error)) (T, error) {
 	h.budget.Earn(1)
 	began, tried := time.Now(), 0
-	pauses := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 5 * time.Second}
+	pauses := &backoff.ExponentialBackOff{InitialInterval: firstPause, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 5 * time.Second}
 	return backoff.Retry(ctx, func() (T, error) {
 		value, err := (&round[T]{hosts: h, hedgeDelay: hedgeDelay, do: do}).run(ctx)
 		tried++
@@ -118,9 +122,11 @@ type round[T any] struct {
 	do         func(*attempt) (T, error)
 	// running counts the attempts under way, and punctual those of them that aren't late.
 	running, punctual atomic.Int32
-	began             time.Time
-	ordered           []*host
-	wasLate           bool
+	// refusals counts the hosts that have answered with an error of their own.
+	refusals atomic.Int32
+	began    time.Time
+	ordered  []*host
+	wasLate  bool
 }
 
 func (r *round[T]) run(ctx context.Context) (T, error) {
@@ -137,7 +143,11 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 		Final: isFinal,
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
+		r.pauseIfOverloaded(ctx)
 		value, err := r.ask(ctx, r.ordered[i])
+		if isServerError(err) {
+			r.refusals.Add(1)
+		}
 		failures[i] = err
 		return value, err
 	})
@@ -150,6 +160,20 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 		return value, context.DeadlineExceeded
 	}
 	return value, verdict(failures)
+}
+
+// pauseIfOverloaded precedes an attempt. One host that answers with an error may be cut off from the others, but two mean that the
+// store is in trouble. Sending a write to each of many hosts in turn, without a pause, would keep it there.
+func (r *round[T]) pauseIfOverloaded(ctx context.Context) {
+	const refusalsOfOverload, mostDoublings = 2, 4
+	doublings := r.refusals.Load() - refusalsOfOverload
+	if doublings < 0 {
+		return
+	}
+	r.punctual.Add(1) // So the pause isn't hedged.
+	defer r.punctual.Add(-1)
+	pause := firstPause << min(doublings, mostDoublings)
+	wait.Sleep(ctx, pause/2+rand.N(pause))
 }
 
 // mayHedge needs no budget if the first host has answered nobody while the second has, and in time. The
