@@ -20,8 +20,7 @@ const (
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
-	// A full group can grow no further, and an import needs more of them under way. The memory of small pushes holds about fullGroupWrites.
-	groupWrites, fullGroupWrites = 4, 12
+	groupWrites = 4
 	// peakMemory is how long a peak of concurrent pushes is remembered. Until then, later
 	// pushes wait for others to join their group.
 	peakMemory = time.Second
@@ -43,6 +42,7 @@ type grouper struct {
 	// due holds the groups that wait for others to be stored, oldest first. The last may still be open.
 	due     []*group
 	writing int
+	window  writeWindow
 	// closed is when the last group was, and lastWrite how long the last one took to store.
 	closed    time.Time
 	lastWrite time.Duration
@@ -63,14 +63,6 @@ type group struct {
 }
 
 func (g *group) isFull() bool { return g.bytes >= groupBytes }
-
-// mostWrites returns how many groups may be being stored, with this one.
-func (g *group) mostWrites() int {
-	if g.isFull() {
-		return fullGroupWrites
-	}
-	return groupWrites
-}
 
 // await returns once the group is stored.
 func (g *group) await(ctx context.Context) error {
@@ -141,11 +133,14 @@ func (g *grouper) close(ready *group) {
 	g.write()
 }
 
-// write starts storing the oldest due group, if there is room. The caller holds mu.
+// write starts storing the oldest due groups, as far as there is room. The caller holds mu.
 func (g *grouper) write() {
-	if len(g.due) == 0 || g.writing >= g.due[0].mostWrites() {
-		return
+	for len(g.due) > 0 && (g.writing < groupWrites || g.due[0].isFull() && g.writing < g.window.size()) {
+		g.writeOldest()
 	}
+}
+
+func (g *grouper) writeOldest() {
 	next := g.due[0]
 	g.due, g.writing, g.closed = g.due[1:], g.writing+1, time.Now()
 	if g.open == next {
@@ -163,6 +158,9 @@ func (g *grouper) write() {
 		defer g.mu.Unlock()
 		g.writing--
 		g.lastWrite = time.Since(began)
+		if next.isFull() {
+			g.window.note(g.lastWrite, next.err)
+		}
 		g.write()
 	}()
 }

@@ -79,3 +79,16 @@ func TestPushesThatWaitForMemoryKeepOthersInLine(t *testing.T) {
 		c.requireAllGivenBack()
 	})
 }
+
+func TestOnlyAStoreThatIsNotBusyGetsMoreWritesAtOnce(t *testing.T) {
+	largestFor := func(timeOf func(atOnce int) time.Duration) (largest int) {
+		var w writeWindow
+		for range 10 * comparedWrites {
+			w.note(timeOf(w.size()), nil)
+			largest = max(largest, w.size())
+		}
+		return largest
+	}
+	require.Equal(t, groupWrites+mostExtraWrites, largestFor(func(int) time.Duration { return time.Second }))
+	require.LessOrEqual(t, largestFor(func(atOnce int) time.Duration { return time.Duration(atOnce) * time.Second }), 7)
+}
