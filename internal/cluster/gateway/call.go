@@ -232,7 +232,10 @@ func (c *call) refuse(refusal *api.Error) {
 	}
 	if !c.read && !c.stalled && (c.r.ContentLength < 0 || c.r.ContentLength > smallBody) {
 		c.lingering = c.control.EnableFullDuplex() == nil
-		c.w.Header().Set("Connection", "close")
+		// A client that is refused as busy comes back. A new connection would cost more than its refusal, and a flood of those fills a core.
+		if !c.lingering || refusal.Code != api.CodeRateLimited {
+			c.w.Header().Set("Connection", "close")
+		}
 	}
 	_ = c.sendRefusal(refusal) // If the client has gone, there is no one to tell.
 }
@@ -246,9 +249,17 @@ func (c *call) sendRefusal(refusal *api.Error) error {
 	return c.sendJSON(refusal.Status(), api.ErrorResponse{Error: refusal})
 }
 
-// linger sends a refusal off, then drops what is left of the body.
+// linger sends a refusal off, then drops what is left of the body. If that doesn't end, no other request can follow it on its connection.
 func (c *call) linger() {
-	if c.lingering && c.control.Flush() == nil && c.control.SetReadDeadline(time.Now().Add(min(lingerTime, c.stallTime))) == nil {
-		_, _ = io.Copy(io.Discard, c.r.Body)
+	if c.lingering && !c.dropsBody() && c.r.ProtoMajor == 1 {
+		c.breakOff()
 	}
+}
+
+func (c *call) dropsBody() bool {
+	if c.control.Flush() != nil || c.control.SetReadDeadline(time.Now().Add(min(lingerTime, c.stallTime))) != nil {
+		return false
+	}
+	_, err := io.Copy(io.Discard, c.r.Body)
+	return err == nil
 }
