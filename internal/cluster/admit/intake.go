@@ -101,7 +101,7 @@ func (in *intake) endStep(now time.Time) {
 	asked, used := float64(len(in.delays))/lasted.Seconds(), float64(in.begun)/lasted.Seconds()
 	in.since, in.delays, in.begun = now, in.delays[:0], 0
 	overloaded := median > toleratedDelay
-	pushesGiveWay := in.pushes.endStep(median, lasted, now)
+	pushesGiveWay := in.pushes.endStep(median, lasted, in.limit() < asked, now)
 	switch {
 	case in.turns == nil && pushesGiveWay:
 	case in.turns == nil && overloaded && used > leastRate():

@@ -62,7 +62,8 @@ func (p *pushCeiling) begin(now time.Time) *rate.Limiter {
 }
 
 // endStep takes a step's median delay, and reports whether pushes have yet to give all the way that they can.
-func (p *pushCeiling) endStep(delay, lasted time.Duration, now time.Time) (givingWay bool) {
+// While searches are held back, a short delay is no sign of room for more pushes.
+func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, now time.Time) (givingWay bool) {
 	least := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
 	used := float64(p.begun) / lasted.Seconds()
 	p.begun, p.lastStep = 0, now
@@ -82,7 +83,7 @@ func (p *pushCeiling) endStep(delay, lasted time.Duration, now time.Time) (givin
 	case p.longSteps >= lastingSteps:
 		fall := max(pushesSteepestFall, min(pushesGentlestFall, float64(pushDelay)/float64(delay)))
 		p.set(max(least, fall*ceiling), now)
-	case p.longSteps > 0:
+	case p.longSteps > 0, searchesWait:
 	case ceiling > unusedBy*max(used, least):
 		p.turns = nil
 	case p.turns != nil:

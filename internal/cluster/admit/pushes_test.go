@@ -79,8 +79,19 @@ func TestPushesHaveNoCeilingOnceSearchesHaveGone(t *testing.T) {
 	var pushes pushCeiling
 	now := time.Now()
 	for range lastingSteps {
-		pushes.endStep(time.Second, intakeStep, now)
+		pushes.endStep(time.Second, intakeStep, false, now)
 	}
 	require.NotNil(t, pushes.begin(now.Add(searchesGone)))
 	require.Nil(t, pushes.begin(now.Add(2*searchesGone)))
+}
+
+func TestPushesDoNotTakeTheRoomThatRefusedSearchesLeave(t *testing.T) {
+	perSecond, heldBack := playPushes(func(at time.Duration, _ int) time.Duration {
+		if at < 4*time.Second {
+			return 5 * toleratedDelay
+		}
+		return time.Millisecond
+	})
+	require.NotZero(t, heldBack)
+	require.InDelta(t, leastPushesPerCore, perSecond, 1)
 }
