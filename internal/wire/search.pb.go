@@ -2801,7 +2801,7 @@ func (x *ExportPlace) GetCounted() bool {
 type RehearseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Change *AccessChange          `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Change *Refiling              `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	// The log knows the owner of the change's Word by this epoch.
 	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2845,7 +2845,7 @@ func (x *RehearseRequest) GetShards() []uint32 {
 	return nil
 }
 
-func (x *RehearseRequest) GetChange() *AccessChange {
+func (x *RehearseRequest) GetChange() *Refiling {
 	if x != nil {
 		return x.Change
 	}
@@ -3176,10 +3176,10 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted\"k\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"g\n" +
 	"\x0fRehearseRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12*\n" +
-	"\x06change\x18\x02 \x01(\v2\x12.spur.AccessChangeR\x06change\x12\x14\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12&\n" +
+	"\x06change\x18\x02 \x01(\v2\x0e.spur.RefilingR\x06change\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\".\n" +
 	"\x10RehearseResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered2\xbd\x02\n" +
@@ -3244,7 +3244,7 @@ var file_search_proto_goTypes = []any{
 	nil,                      // 35: spur.SearchRequest.ResumeEntry
 	nil,                      // 36: spur.SearchResponse.OversizedEntry
 	nil,                      // 37: spur.CountResponse.OversizedEntry
-	(*AccessChange)(nil),     // 38: spur.AccessChange
+	(*Refiling)(nil),         // 38: spur.Refiling
 }
 var file_search_proto_depIdxs = []int32{
 	6,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -3284,7 +3284,7 @@ var file_search_proto_depIdxs = []int32{
 	30, // 34: spur.ExportCursor.search:type_name -> spur.Cursor
 	32, // 35: spur.ExportCursor.places:type_name -> spur.ExportPlace
 	15, // 36: spur.ExportPlace.partly:type_name -> spur.Want
-	38, // 37: spur.RehearseRequest.change:type_name -> spur.AccessChange
+	38, // 37: spur.RehearseRequest.change:type_name -> spur.Refiling
 	7,  // 38: spur.Shards.Search:input_type -> spur.SearchRequest
 	14, // 39: spur.Shards.Fetch:input_type -> spur.FetchRequest
 	20, // 40: spur.Shards.Count:input_type -> spur.CountRequest

@@ -10799,7 +10799,7 @@ func (m *RehearseRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Change == nil {
-				m.Change = &AccessChange{}
+				m.Change = &Refiling{}
 			}
 			if err := m.Change.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err

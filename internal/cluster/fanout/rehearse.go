@@ -15,7 +15,7 @@ const leastTwinWait = 500 * time.Millisecond
 
 // Rehearse has every replica prepare for a change of access, of whose Word the log knows by an epoch. It returns once a replica of each shard is
 // ready or the shard is missing, and the twins have had as long again. One that isn't ready only takes longer over the change.
-func (r *Router) Rehearse(ctx context.Context, change *wire.AccessChange, epoch uint64) {
+func (r *Router) Rehearse(ctx context.Context, change *wire.Refiling, epoch uint64) {
 	routes := r.routes.Load()
 	if routes == nil {
 		return

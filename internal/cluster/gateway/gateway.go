@@ -67,7 +67,7 @@ type Config struct {
 	Searcher Searcher
 	// Survey and Rehearse are fanout.Router's.
 	Survey   func(context.Context, wire.Point) []fanout.Holders
-	Rehearse func(ctx context.Context, change *wire.AccessChange, epoch uint64)
+	Rehearse func(ctx context.Context, change *wire.Refiling, epoch uint64)
 	// Queue is shared with the Searcher.
 	Queue    *admit.Queue
 	Ingester *ingest.Ingester

@@ -37,15 +37,15 @@ func (f Filing) OfStaged(e Event) Event {
 	return e
 }
 
-// Since yields a repository's events after an epoch, with its tombstones. Those of one location come oldest first.
-func (s Stack) Since(repo uint32, epoch uint64) iter.Seq[Ref] {
+// Since yields some repositories' events after an epoch, with their tombstones. Those of one location come oldest first.
+func (s Stack) Since(epoch uint64, isWanted func(repo uint32) bool) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		for _, r := range s {
 			if r.LastEpoch() <= epoch {
 				continue
 			}
 			for n, row := range slices.Backward(r.events) {
-				if row.repo == repo && r.stamped(row.epoch) > epoch && !yield(Ref{r, uint32(n)}) {
+				if r.stamped(row.epoch) > epoch && isWanted(row.repo) && !yield(Ref{r, uint32(n)}) {
 					return
 				}
 			}
@@ -60,7 +60,7 @@ func (r *Run) IsWorthRefiling(positions int) bool {
 	return positions >= least && positions*leastShare >= len(r.ranked)
 }
 
-// Refile makes a run that gives a Filing to some live positions of one repository, which must be increasing and have one Word.
+// Refile makes a run that gives a Filing to some live positions, which must be increasing and have one Word.
 // It is stored as for Build.
 //
 // The log waits for it, so it spares the two slow parts of Build. The events are in order already. And the new run

@@ -126,13 +126,11 @@ type change struct {
 }
 
 func (c *change) prepare() error {
-	for i, a := range c.step.Access {
-		if err := c.changeAccess(a, c.step.Access[i+1:]); err != nil {
-			return err
-		}
+	if err := c.changeAllAccess(); err != nil {
+		return err
 	}
 	for _, repo := range c.step.Cleared {
-		if err := c.changeAccess(&wire.AccessChange{Repo: repo}, nil); err != nil {
+		if err := c.changeAccess(&wire.AccessChange{Repo: repo}); err != nil {
 			return err
 		}
 	}
@@ -216,7 +214,7 @@ func (c *change) publish(seq uint64) error {
 	if eventCount(runs) >= rehearsedPush {
 		c.outdateRehearsals(p.repo)
 	}
-	if r := c.rehearsalOf(p.repo, p, to); r.isReady() {
+	if r := c.rehearsalOf([]uint32{p.repo}, p, to); r.isReady() {
 		runs = runs[len(r.runs):]
 		if err := c.perform(r); err != nil {
 			return err

@@ -43,7 +43,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 			if len(u.Published) > 0 {
 				return n.RehearsePublication(ctx, u.Published[0])
 			}
-			return n.Rehearse(ctx, u.Access[0])
+			return n.Rehearse(ctx, &wire.Refiling{Repos: []uint32{1}, Word: u.Access[0].Word})
 		})
 		timed(label, func(context.Context) error { return n.log(u) })
 		clock = clock.Add(time.Minute)

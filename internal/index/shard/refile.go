@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,14 +9,15 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // maxRefiled bounds the runs that one step makes by refiling, since each is compared with all the others.
 const maxRefiled = 8
 
-func (s *Shard) filingOf(a *wire.AccessChange, epoch uint64) locations.Filing {
-	return locations.Filing{Word: access.Word(a.Word), Owner: s.table.Owner(access.Word(a.Word)), Epoch: epoch}
+func (s *Shard) filingOf(word uint32, epoch uint64) locations.Filing {
+	return locations.Filing{Word: access.Word(word), Owner: s.table.Owner(access.Word(word)), Epoch: epoch}
 }
 
 // filingAt returns that of a push which is published at an epoch.
@@ -24,23 +26,55 @@ func (s *Shard) filingAt(repo uint32, epoch uint64) locations.Filing {
 	return locations.Filing{Word: word, Owner: owner, Epoch: epoch}
 }
 
+// changeAllAccess makes the last of each repository's changes in the step.
+func (c *change) changeAllAccess() error {
+	last := map[uint32]*wire.AccessChange{}
+	for _, a := range c.step.Access {
+		if c.isConcernedBy(a) || len(c.rehearsals) > 0 {
+			last[a.Repo] = a
+		}
+	}
+	for _, r := range slices.Clone(c.rehearsals) {
+		differs := func(repo uint32) bool {
+			return last[repo] == nil || c.filingOf(last[repo].Word, segment.Undated) != r.filing
+		}
+		if r.push != nil || !r.isReady() || slices.ContainsFunc(r.repos, differs) {
+			continue
+		}
+		if err := c.changeAsRehearsed(r); err != nil {
+			return err
+		}
+		for _, repo := range r.repos {
+			delete(last, repo)
+			c.outdateRehearsals(repo)
+		}
+	}
+	for _, a := range c.step.Access {
+		if last[a.Repo] != a {
+			continue
+		}
+		if err := c.changeAccess(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // changeAccess gives each live location of a repository an event with its new Word, which for a deletion is a tombstone.
-// For a huge repository, a rehearsal has usually made them.
-func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) error {
-	if !c.isConcernedBy(a) || slices.ContainsFunc(later, func(b *wire.AccessChange) bool { return b.Repo == a.Repo }) {
-		return nil
-	}
-	defer c.outdateRehearsals(a.Repo)
-	to := c.filingOf(a, c.step.Epoch)
-	r := c.rehearsalOf(a.Repo, nil, to)
-	if !r.isReady() {
-		return c.refileRepo(c.current.stack, a.Repo, to)
-	}
+func (c *change) changeAccess(a *wire.AccessChange) error {
+	c.outdateRehearsals(a.Repo)
+	return c.refileRepos(c.current.stack, []uint32{a.Repo}, c.filingOf(a.Word, c.step.Epoch))
+}
+
+// changeAsRehearsed is changeAccess for the repositories of a rehearsal that is ready.
+func (c *change) changeAsRehearsed(r *rehearsal) error {
 	if err := c.perform(r); err != nil {
 		return err
 	}
+	to := r.filing
+	to.Epoch = c.step.Epoch
 	// Those runs lack the files that pushes have added since, and would bring back those that they have removed.
-	for at := range c.current.stack.Since(a.Repo, r.epoch) {
+	for at := range c.current.stack.Since(r.epoch, r.has) {
 		e := to.Of(at)
 		if at.Word() == 0 {
 			e.Word, e.Owner = 0, 0
@@ -52,11 +86,16 @@ func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) 
 	return nil
 }
 
-func (c *change) refileRepo(stack locations.Stack, repo uint32, to locations.Filing) error {
+func (c *change) refileRepos(stack locations.Stack, repos []uint32, to locations.Filing) error {
 	const perProbe = 50 * time.Nanosecond
 	pacer := sched.NewPacer(c.ctx)
 	for i, r := range stack {
-		due := slices.DeleteFunc(slices.Clone(r.With(locations.ByRepo, repo)), func(position uint32) bool {
+		var due []uint32
+		for _, repo := range repos {
+			due = append(due, r.With(locations.ByRepo, repo)...)
+		}
+		slices.SortFunc(due, sched.Paced(pacer, cmp.Compare[uint32]))
+		due = slices.DeleteFunc(due, func(position uint32) bool {
 			pacer.Did(time.Duration(len(stack)-i) * perProbe)
 			return to.Holds(r.At(position)) || !r.At(position).LiveUnder(stack[i+1:], latest)
 		})
@@ -67,7 +106,7 @@ func (c *change) refileRepo(stack locations.Stack, repo uint32, to locations.Fil
 	return nil
 }
 
-// refile takes live positions of one repository.
+// refile takes live positions, in order.
 func (c *change) refile(r *locations.Run, positions []uint32, to locations.Filing) error {
 	hasAnotherWord := func(position uint32) bool { return r.At(position).Word() != r.At(positions[0]).Word() }
 	if r.IsWorthRefiling(len(positions)) && len(c.added) < maxRefiled && !slices.ContainsFunc(positions, hasAnotherWord) {

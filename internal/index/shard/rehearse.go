@@ -38,7 +38,8 @@ var rehearsedSteps = promauto.NewCounter(prometheus.CounterOpts{
 // No search sees a rehearsal, and a step comes to the same answers with or without one. So it may be dropped at any time.
 // Its fields are under Shard.write.
 type rehearsal struct {
-	repo uint32
+	// repos has a push's repository, or a repository and its refs. It is sorted.
+	repos []uint32
 	// push is nil for a change of access.
 	push *stagedPush
 	// filing is what the runs give their locations. A step that gives another can't use them.
@@ -91,10 +92,10 @@ func (o *outlook) isBehind(v *version) bool {
 
 // Rehearse prepares for a change of access that the log is about to bring, so that its step will be short. The table must know
 // the owner of its Word. The work goes on if ctx ends, and another call for the same change waits for it.
-func (s *Shard) Rehearse(ctx context.Context, a *wire.AccessChange) error {
-	to := s.filingOf(a, segment.Undated)
+func (s *Shard) Rehearse(ctx context.Context, refiling *wire.Refiling) error {
+	to := s.filingOf(refiling.Word, segment.Undated)
 	s.write.Lock()
-	if r := s.rehearsalOf(a.Repo, nil, to); r != nil {
+	if r := s.rehearsalOf(refiling.Repos, nil, to); r != nil {
 		r.asked = s.now()
 		s.write.Unlock()
 		select {
@@ -111,8 +112,8 @@ func (s *Shard) Rehearse(ctx context.Context, a *wire.AccessChange) error {
 	defer snap.Release()
 	// Its caller is waiting, and the change may be a removal.
 	urgent := sched.WithUrgency(context.WithoutCancel(ctx), func() float64 { return 1 })
-	rehearse := s.beginRehearsal(urgent, &rehearsal{repo: a.Repo, filing: to}, maxRehearsals, func(c *change) error {
-		return c.refileRepo(snap.stack, a.Repo, to)
+	rehearse := s.beginRehearsal(urgent, &rehearsal{repos: refiling.Repos, filing: to}, maxRehearsals, func(c *change) error {
+		return c.refileRepos(snap.stack, refiling.Repos, to)
 	})
 	s.write.Unlock()
 	return rehearse()
@@ -133,7 +134,7 @@ func (s *Shard) rehearseIfPacked(ctx context.Context, seq uint64, events int) er
 	}
 	to := s.filingAt(p.repo, s.table.Epoch())
 	to.Epoch = segment.Undated
-	rehearse := s.beginRehearsal(ctx, &rehearsal{repo: p.repo, push: p, filing: to}, maxBesidePush, func(c *change) error {
+	rehearse := s.beginRehearsal(ctx, &rehearsal{repos: []uint32{p.repo}, push: p, filing: to}, maxBesidePush, func(c *change) error {
 		staged := p.retainedRuns()
 		c.made = append(c.made, staged...)
 		return c.publishRuns(p, staged, to)
@@ -242,14 +243,19 @@ func (s *Shard) keepOutlook(r *rehearsal, runs []run, derived *outlook) (isBehin
 }
 
 // rehearsalOf returns that of a push, or of a change of access if push is nil. It returns nil if there is none. The caller holds write.
-func (s *Shard) rehearsalOf(repo uint32, push *stagedPush, to locations.Filing) *rehearsal {
+func (s *Shard) rehearsalOf(repos []uint32, push *stagedPush, to locations.Filing) *rehearsal {
 	to.Epoch = segment.Undated
 	for _, r := range s.rehearsals {
-		if r.repo == repo && r.push == push && r.filing == to {
+		if r.push == push && r.filing == to && slices.Equal(r.repos, repos) {
 			return r
 		}
 	}
 	return nil
+}
+
+func (r *rehearsal) has(repo uint32) bool {
+	_, found := slices.BinarySearch(r.repos, repo)
+	return found
 }
 
 // isReady reports whether a step can use a rehearsal, which may be nil.
@@ -265,7 +271,7 @@ func (s *Shard) expireRehearsals() {
 
 // outdateRehearsals drops a repository's changes of access, once a step gives very many of its locations newer events. The caller holds write.
 func (s *Shard) outdateRehearsals(repo uint32) {
-	s.dropRehearsals(func(r *rehearsal) bool { return r.repo == repo && r.push == nil })
+	s.dropRehearsals(func(r *rehearsal) bool { return r.push == nil && r.has(repo) })
 }
 
 // dropRehearsals frees some. The caller holds write.

@@ -116,7 +116,7 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 			c := change{Shard: s, ctx: ctx, step: Step{Position: s.progress.Position}}
 			defer func() { letGo(c.made) }()
 			for _, repo := range loss.Repos {
-				if err := c.changeAccess(&wire.AccessChange{Repo: repo}, nil); err != nil {
+				if err := c.changeAccess(&wire.AccessChange{Repo: repo}); err != nil {
 					return err
 				}
 			}

@@ -13,9 +13,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func (w *world) rehearse(repo uint32, word access.Word) {
+func (w *world) rehearse(word access.Word, repos ...uint32) {
 	for _, s := range w.shards {
-		require.NoError(w.t, s.Rehearse(w.t.Context(), &wire.AccessChange{Repo: repo, Word: uint32(word)}))
+		require.NoError(w.t, s.Rehearse(w.t.Context(), &wire.Refiling{Repos: repos, Word: uint32(word)}))
 	}
 }
 
@@ -46,7 +46,7 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 		w.push(1, filesOfEveryRole(count, "alpha"))
 		w.reserve(1, 2)
 		for i, word := range words {
-			w.rehearse(1, word)
+			w.rehearse(word, 1)
 			// Pushes and merges come between the rehearsal and its step.
 			w.push(1, map[string]string{fmt.Sprintf("src/f%d.go", 4*i): "changed\n"})
 			if i == 0 {
@@ -96,7 +96,7 @@ func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 			files := filesOfEveryRole(hugeFiles, "huge")
 			files["secret.go"] = "swordfish\n"
 			w.push(1, files)
-			w.rehearse(1, words[1])
+			w.rehearse(words[1], 1)
 			w.push(1, map[string]string{"secret.go": deleted, "tests/f1202.py": "huge 11 again\n"})
 			w.push(2, filesOfEveryRole(30, "other"))
 			require.True(t, w.shards[0].rehearsals[0].isReady())
@@ -120,7 +120,7 @@ func TestARehearsalThatNoStepFollowsIsFreed(t *testing.T) {
 	s := w.shards[0]
 	w.push(1, filesOfEveryRole(20, "huge"))
 	for owner := range uint32(2 * maxRehearsals) {
-		w.rehearse(1, access.Public(2+owner, 0))
+		w.rehearse(access.Public(2+owner, 0), 1)
 	}
 	require.Len(t, s.rehearsals, maxRehearsals)
 	w.checkPathsAndText(w.epoch())
@@ -148,14 +148,15 @@ func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
 // rehearsingHistory also rehearses steps, which come any number of moves later, or never.
 type rehearsingHistory struct {
 	*history
-	changes   []*wire.AccessChange
+	changes   []*wire.Refiling
 	rehearsed map[*testPush]bool
 }
 
 func (h *rehearsingHistory) rehearseChange() {
 	if len(h.repos) > 0 {
-		change := &wire.AccessChange{Repo: pick(h.Rand, h.repos...), Word: pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0)}
-		h.rehearse(change.Repo, access.Word(change.Word))
+		family := slices.Sorted(slices.Values([]uint32{pick(h.Rand, h.repos...), pick(h.Rand, h.repos...)}))
+		change := &wire.Refiling{Repos: slices.Compact(family), Word: pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0)}
+		h.rehearse(access.Word(change.Word), change.Repos...)
 		h.changes = append(h.changes, change)
 	}
 }
@@ -166,14 +167,17 @@ func (h *rehearsingHistory) makeChange() {
 	}
 	change := h.changes[0]
 	h.changes = h.changes[1:]
-	if !slices.Contains(h.repos, change.Repo) {
-		return
+	u := new(wire.Update)
+	for _, changed := range change.Repos {
+		if slices.Contains(h.repos, changed) {
+			u.Access = append(u.Access, &wire.AccessChange{Repo: changed, Word: change.Word})
+		}
+		if change.Word == 0 {
+			h.repos = slices.DeleteFunc(h.repos, func(repo uint32) bool { return repo == changed })
+			h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == changed })
+		}
 	}
-	if change.Word == 0 {
-		h.repos = slices.DeleteFunc(h.repos, func(repo uint32) bool { return repo == change.Repo })
-		h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == change.Repo })
-	}
-	h.apply(&wire.Update{Access: []*wire.AccessChange{change}})
+	h.apply(u)
 }
 
 // rehearsePush packs a push's events into a run, as if they were many.

@@ -12,7 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// RehearsedFiles is how many files a repository must have for each shard before shards rehearse its changes of access.
+// RehearsedFiles is how many files a repository and its refs must have for each shard before shards rehearse its changes of access.
 // Fewer take a shard under 5 ms, which is less than the second entry would.
 const RehearsedFiles = 2048
 
@@ -23,19 +23,34 @@ func (t *txn) putOff(cmd *wire.Command, result *wire.Result) bool {
 	if repo == nil {
 		return false
 	}
-	change := &wire.AccessChange{Repo: repo.Id}
-	var awaited uint64
-	if c := cmd.GetSetRepo(); c != nil {
+	c, change := cmd.GetSetRepo(), &wire.Refiling{}
+	if c != nil {
 		change.Word = uint32(t.wordAfter(repo, c))
-		if c.GetPublic() && !repo.Public && hasReplacedCommit(repo) {
-			awaited = repo.Acknowledged.Number // It would be opening until then, which makes two large steps.
-		}
 	}
-	if change.Word == repo.Word || awaited == 0 && proto.Equal(change, cmd.Rehearsal.Done) {
+	if change.Word == repo.Word {
 		return false
 	}
-	result.ToRehearse, result.Repo, result.PushNumber = change, repo.Id, awaited
+	for _, member := range append(t.refs(repo.Id), repo) {
+		change.Repos = append(change.Repos, member.Id)
+		if c.GetPublic() && !repo.Public && hasReplacedCommit(member) {
+			result.Repo, result.PushNumber = member.Id, member.Acknowledged.Number // It would be opening until then, which makes two large steps.
+		}
+	}
+	slices.Sort(change.Repos)
+	if result.PushNumber == 0 && servesFor(cmd.Rehearsal.Done, change) {
+		return false
+	}
+	result.ToRehearse = change
 	return true
+}
+
+// servesFor reports whether shards can use a rehearsal, which may be nil, for a change. Refs that were made since are left to its step.
+func servesFor(done, change *wire.Refiling) bool {
+	isGone := func(repo uint32) bool {
+		_, found := slices.BinarySearch(change.Repos, repo)
+		return !found
+	}
+	return done != nil && done.Word == change.Word && !slices.ContainsFunc(done.Repos, isGone)
 }
 
 // hugeTarget returns the repository of a command that may be put off, if that is huge and the command won't be refused.
@@ -48,7 +63,10 @@ func (t *txn) hugeTarget(cmd *wire.Command) *wire.Repo {
 		set = &wire.SetRepo{Name: cmd.GetDeleteRepo().GetName()}
 	}
 	repo := t.repoNamed(set.Name)
-	var files uint64
+	if repo == nil {
+		return nil
+	}
+	files := t.refTotals(repo.Id).Files
 	for _, run := range repo.GetIndexed().GetTree() {
 		files += run.Entries
 	}

@@ -25,7 +25,7 @@ func withFiles(t *testing.T, perShard uint64) *history {
 }
 
 // attempt logs a command that may be put off, after a rehearsal that may be nil.
-func (h *history) attempt(command *wire.Command, done *wire.AccessChange) *wire.Result {
+func (h *history) attempt(command *wire.Command, done *wire.Refiling) *wire.Result {
 	command.Rehearsal = &wire.Rehearsal{Done: done, Request: []byte("request")}
 	h.write(&wire.Batch{}, command)
 	result := new(wire.Result)
@@ -49,7 +49,7 @@ func TestAHugeRepositoryGetsTheWordThatWasRehearsed(t *testing.T) {
 			h := withFiles(t, RehearsedFiles)
 			before := h.repo("o/r")
 			change := h.attempt(command, nil).ToRehearse
-			require.Equal(t, before.Id, change.Repo)
+			require.Equal(t, []uint32{before.Id}, change.Repos)
 			require.True(t, proto.Equal(before, h.repo("o/r")))
 			require.False(t, h.canRead("bob", "o/r"))
 
@@ -130,4 +130,25 @@ func TestNothingElseLandsAfterItsRehearsal(t *testing.T) {
 		require.True(t, proto.Equal(before, h.repo("o/r")), name)
 		require.Empty(t, h.Meta().PutOff, name)
 	}
+}
+
+func TestRefsAreRehearsedWithTheirRepository(t *testing.T) {
+	h := withFiles(t, RehearsedFiles)
+	h.index(&wire.Commit{Id: "c2"}, "o/r@dev", "o/r@gone")
+	ids := func(names ...string) (all []uint32) {
+		for _, name := range names {
+			all = append(all, h.repo(name).Id)
+		}
+		return all
+	}
+	first := h.attempt(setReaders("o/r"), nil).ToRehearse
+	require.Equal(t, ids("o/r", "o/r@dev", "o/r@gone"), first.Repos)
+
+	h.write(&wire.Batch{}, deleteName("o/r@gone"))
+	second := h.attempt(setReaders("o/r"), first).ToRehearse
+	require.Equal(t, ids("o/r", "o/r@dev"), second.GetRepos())
+
+	h.index(&wire.Commit{Id: "c3"}, "o/r@new")
+	require.Nil(t, h.attempt(setReaders("o/r"), second).ToRehearse)
+	require.Equal(t, second.Word, h.repo("o/r@dev").Word)
 }
