@@ -134,7 +134,7 @@ func TestNothingElseLandsAfterItsRehearsal(t *testing.T) {
 
 func TestRefsAreRehearsedWithTheirRepository(t *testing.T) {
 	h := withFiles(t, RehearsedFiles)
-	h.index(&wire.Commit{Id: "c2"}, "o/r@dev", "o/r@gone")
+	h.index(&wire.Commit{Id: "c2"}, dev, v1)
 	ids := func(names ...string) (all []uint32) {
 		for _, name := range names {
 			all = append(all, h.repo(name).Id)
@@ -142,13 +142,13 @@ func TestRefsAreRehearsedWithTheirRepository(t *testing.T) {
 		return all
 	}
 	first := h.attempt(setReaders("o/r"), nil).ToRehearse
-	require.Equal(t, ids("o/r", "o/r@dev", "o/r@gone"), first.Repos)
+	require.Equal(t, ids("o/r", dev, v1), first.Repos)
 
-	h.write(&wire.Batch{}, deleteName("o/r@gone"))
+	h.write(&wire.Batch{}, deleteName(v1))
 	second := h.attempt(setReaders("o/r"), first).ToRehearse
-	require.Equal(t, ids("o/r", "o/r@dev"), second.GetRepos())
+	require.Equal(t, ids("o/r", dev), second.GetRepos())
 
-	h.index(&wire.Commit{Id: "c3"}, "o/r@new")
+	h.index(&wire.Commit{Id: "c3"}, dev+"2")
 	require.Nil(t, h.attempt(setReaders("o/r"), second).ToRehearse)
-	require.Equal(t, second.Word, h.repo("o/r@dev").Word)
+	require.Equal(t, second.Word, h.repo(dev).Word)
 }
