@@ -46,9 +46,15 @@ func push(t *testing.T, admin *contract.Client, repo, word string) {
 // requireSees waits for a complete answer, which must show exactly these REPO@WORD, each whole.
 func requireSees(t *testing.T, client *contract.Client, want ...string) {
 	t.Helper()
+	requireFinds(t, client, "/^needle /", want...)
+}
+
+// requireFinds is requireSees for any query that finds those files.
+func requireFinds(t *testing.T, client *contract.Client, query string, want ...string) {
+	t.Helper()
 	var page *contract.Page
 	harness.Eventually(t, "a complete answer", func(ctx context.Context) (err error) {
-		page, err = client.Search(ctx, contract.Search{Query: "/^needle /", Limit: 1000, TimeoutMS: 10_000})
+		page, err = client.Search(ctx, contract.Search{Query: query, Limit: 1000, TimeoutMS: 10_000})
 		if err == nil && page.Partial {
 			err = fmt.Errorf("it has %+v", page.Coverage)
 		}

@@ -232,7 +232,13 @@ func (c *cluster) search(caller *contract.Client, query string) (page *contract.
 // requireAll requires that the first answer from every shard has exactly these files, less those of the damaged repositories.
 func (c *cluster) requireAll(w world, damaged ...string) {
 	c.t.Helper()
-	page := c.search(c.admin, "content:needle")
+	c.requireFound("content:needle", w, damaged...)
+}
+
+// requireFound is requireAll for any query.
+func (c *cluster) requireFound(query string, w world, damaged ...string) {
+	c.t.Helper()
+	page := c.search(c.admin, query)
 	require.Equal(c.t, damaged, page.Damaged)
 	require.Equal(c.t, len(damaged) > 0, page.Partial, page.Reasons)
 	require.Equal(c.t, w.without(damaged...).locations(), locationsIn(page))

@@ -4,8 +4,9 @@ import "time"
 
 // What the catalog does to resolve ref: terms. journal/refs-in-the-catalog.md has the calibration.
 const (
-	// CatalogSeek is finding one row or range, and CatalogStep going on to the next row.
+	// CatalogSeek is finding a range of rows, CatalogStep going on to the next, and CatalogRow reading one repository.
 	CatalogSeek = 2 * time.Microsecond
+	CatalogRow  = 5 * time.Microsecond
 	CatalogStep = 150 * time.Nanosecond
 	// WildcardByte is the most that one wildcard of a glob takes for each byte of a name.
 	WildcardByte = 8 * time.Nanosecond

@@ -37,7 +37,8 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ShardPathBytes, limits.RepoOverlengthBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
 
-		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
+		limits.RepoNameBytes, api.MaxRefBytes, api.MaxRefs, limits.RepoRefFilesPerShard, limits.MostRepoRefFiles, limits.RefFilesPerShard, api.MaxRefsInScope,
+		limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
 		int64(limits.GrantWaitTime), int64(limits.RehearsalTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.Syncs, api.MaxSyncList,
 
 		limits.ReadRequestBytes, limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),

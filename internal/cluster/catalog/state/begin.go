@@ -94,8 +94,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 func (s *scope) addSelection(resp *wire.BeginResponse) {
 	var shards *roaring.Bitmap
 	if c := s.choice; c != nil {
-		resp.View.Refs, resp.RefsUs = c.encode(), uint64(c.work.Microseconds())
-		resp.Named, shards = c.named(), c.shards()
+		resp.View.Refs, resp.Named, shards = c.encode(), c.named(), c.shards()
+		resp.RefsUs = uint64(c.work.Microseconds())
 	} else {
 		resp.Named, shards = s.named(), s.shards(s.query.Root)
 	}

@@ -35,6 +35,11 @@ func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddToken{AddToken: own}})
 	first := &wire.Accept{Name: "five/new", Commit: &wire.Commit{Id: "n1"}, Settings: &wire.SetRepo{Public: new(true)}}
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: first}})
+	h.index(&wire.Commit{Id: "c2", Branch: "main"}, "five/r")
+	h.index(&wire.Commit{Id: "c1", Files: 3}, "five/r:refs/heads/dev", "five/r:refs/tags/v1")
+	h.write(&wire.Batch{}, setReaders("five/r", "user:five"), deleteName("five/r:refs/tags/v1"))
+	h.pushPending("five/r:refs/heads/dev", "c2")
+	h.write(&wire.Batch{}, setPublic("five/r"))
 	h.write(&wire.Batch{}, beginPass())
 	h.write(&wire.Batch{}, finishPass(h.Meta().Permissions.Newest.Number))
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{}}})

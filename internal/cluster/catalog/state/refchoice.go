@@ -94,7 +94,7 @@ func (c *refChoice) considerRepo(parent uint32) {
 	if c.choosesByName() {
 		taken = c.considerRefs(parent, owner)
 	}
-	c.work += cost.CatalogSeek
+	c.work += cost.CatalogRow
 	k := repoKey(parent)
 	stamped, _ := c.bytes(k)
 	current := c.decodeBrief(c.version(k, stamped, now))
@@ -236,6 +236,7 @@ func (c *refChoice) isAbsent(term int) bool {
 // named returns the readable refs and default branches that are selected in the repositories which repo: terms name.
 func (c *refChoice) named() (names []*wire.RepoName) {
 	for _, id := range c.ofNamed {
+		c.work += cost.CatalogRow
 		if c.newer.Contains(id) {
 			names = append(names, &wire.RepoName{Id: id, Name: c.nameOfLate(repoAt{id, c.access})})
 		} else if name := c.describe(id); name != nil {
@@ -251,5 +252,12 @@ func (c *refChoice) shards() *roaring.Bitmap {
 	if c.hasOtherDefaults() || c.selected.GetCardinality() > api.MaxRefs+1 {
 		return nil
 	}
-	return c.shardsOf(slices.DeleteFunc(c.selected.ToArray(), func(id uint32) bool { return !c.mayRead(id) }))
+	shards := roaring.New()
+	for id := range roaring.Values(c.selected) {
+		if c.mayRead(id) && shards.GetCardinality() < uint64(c.meta.Cluster.Serving().Len()) {
+			c.work += cost.CatalogRow
+			shards.Or(c.shardsOf([]uint32{id}))
+		}
+	}
+	return shards
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -168,6 +169,21 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 	h.addTagged("o", api.MaxRefsInScope/250, 250, onlyBobs)
 	h.addTagged("hidden", 1, 2, onlyBobs)
 	require.Equal(t, before, answers())
+	// Nor do they take time, since their rows aren't read.
+	h.view(func(v *View) {
+		c := &refChoice{scope: v.newScope(caller{user: "ann"}, v.meta.Visible, v.meta.Visible)}
+		q, err := query.Parse("ref:*")
+		require.NoError(t, err)
+		c.resolve(q)
+		var met []uint32
+		for from, to := range c.branchRanges() {
+			for k := range v.between(from, to) {
+				_, _, repo := splitBranchKey(k)
+				met = append(met, repo)
+			}
+		}
+		require.Equal(t, []uint32{v.repoID("o/r")}, slices.Compact(met))
+	})
 
 	for text, isRefused := range map[string]bool{"ref:t1": true, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
 		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
@@ -175,17 +191,20 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 	}
 }
 
-func TestRepositoriesWithoutRefsCostARefSearchLittle(t *testing.T) {
+func TestMoreRepositoriesWithoutRefsCostARefSearchNothing(t *testing.T) {
 	h := withRefs(t)
-	var names []string
-	var settings []*wire.Command
-	for i := range 1000 {
-		names = append(names, fmt.Sprint("p/", i))
-		settings = append(settings, setPublic(names[i]))
+	chargeBeside := func(repos int) uint64 {
+		var names []string
+		var settings []*wire.Command
+		for i := range repos {
+			names = append(names, fmt.Sprint("p/", i))
+			settings = append(settings, setPublic(names[i]))
+		}
+		h.write(&wire.Batch{}, settings...)
+		h.index(&wire.Commit{Id: fmt.Sprint(repos), Branch: "main"}, names...)
+		return h.begin("ann", "ref:v1", 0).RefsUs
 	}
-	h.write(&wire.Batch{}, settings...)
-	h.index(&wire.Commit{Id: "c1", Branch: "main"}, names...)
-	require.Less(t, h.begin("ann", "ref:v1", 0).RefsUs, uint64(20))
+	require.Equal(t, chargeBeside(50), chargeBeside(1000))
 }
 
 // BenchmarkBeginWithRefs also reports what each Begin is charged.

@@ -215,7 +215,9 @@ func TestASlowWriteMeetsNoReusedIDAndNoRecreatedRepository(t *testing.T) {
 	old := h.repo(dev)
 	slow, toNew := h.prepare(dev, &wire.Commit{Id: "c2"}), h.prepare("o/r:refs/tags/new", &wire.Commit{Id: "c1"})
 	h.write(&wire.Batch{}, deleteName(dev))
-	h.forgetThePast()
+	for range 3 {
+		h.forgetThePast()
+	}
 	h.index(&wire.Commit{Id: "early"}, "o/r:refs/heads/early")
 	require.NotEqual(t, old.Id, h.repo("o/r:refs/heads/early").Id, "a checkpoint may still have its files")
 
