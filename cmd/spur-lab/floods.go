@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/scenario"
 )
@@ -37,4 +38,13 @@ func hugeSettingsCommand() *cobra.Command {
 	rateFlags(cmd, &traffic)
 	cmd.Flags().DurationVar(&traffic.Duration, "phase", 8*time.Second, "how long to play the traffic around each change")
 	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.HugeSettings(ctx, traffic) })
+}
+
+func manyTagsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "many-tags", Short: "Give the monorepo tags, change its settings and delete the tags, while other traffic runs"}
+	traffic := load.Traffic{Searches: 100, Pushes: 20}
+	rateFlags(cmd, &traffic)
+	cmd.Flags().DurationVar(&traffic.Duration, "phase", 8*time.Second, "how long to play the traffic first, and around each change of settings")
+	tags := cmd.Flags().Int("tags", api.MaxRefs, "how many tags")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.ManyTags(ctx, traffic, *tags) })
 }

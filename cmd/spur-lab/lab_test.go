@@ -92,6 +92,7 @@ func TestScaleFailuresInMiniature(t *testing.T) {
 	require.Contains(t, l.onCluster("scenario empty --seed 1 --locations 6000 --repeats 2"), "exported 5998 locations")
 	require.Contains(t, l.onCluster("scenario force-push --seed 1 --before 1s --searches 20 --pushes 10 --access-changes 0 --repeats 2 --kill"), "none mixed them")
 	require.Contains(t, l.onCluster("scenario huge-settings --seed 1 --phase 500ms --searches 20 --pushes 4"), "turning public took")
+	require.Contains(t, l.onCluster("scenario many-tags --seed 1 --phase 200ms --searches 20 --pushes 4 --tags 2"), "deleting the tags took")
 }
 
 func TestBurstsInMiniature(t *testing.T) {

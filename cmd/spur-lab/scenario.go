@@ -19,7 +19,7 @@ func scenarioCommand() *cobra.Command {
 	}
 	cmd.AddCommand(weakCommand(), sharesCommand(), refusalsCommand(), sharedCommand(), emptyCommand(), forcePushCommand(), largeCommand())
 	cmd.AddCommand(crowdCommand(), burstCommand(), minifiedCommand(), rollingRestartCommand(), coldStartCommand(), outagesCommand())
-	cmd.AddCommand(pushFloodCommand(), tinyPushesCommand(), hugeSettingsCommand())
+	cmd.AddCommand(pushFloodCommand(), tinyPushesCommand(), hugeSettingsCommand(), manyTagsCommand())
 	return cmd
 }
 

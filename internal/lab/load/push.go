@@ -106,7 +106,20 @@ func (h *Host) Import(ctx context.Context, repo *corpus.Repo) error {
 		Files:  repo.Files(), Refer: h.duplicates(repo),
 	}
 	// A fork's origin is nearly always there, so it isn't worth asking first.
-	ask := !repo.Fork()
+	return h.pushReferring(ctx, push, !repo.Fork())
+}
+
+// PushLacking is Push, but sends only the content that the cluster says it lacks.
+func (h *Host) PushLacking(ctx context.Context, push Push) error {
+	push.Refer = map[corpus.Blob]string{}
+	for file := range push.Files {
+		push.Refer[file.Blob] = h.ids.of(h.Corpus, file.Blob)
+	}
+	return h.pushReferring(ctx, push, true)
+}
+
+// pushReferring is Push, but sends the content of each blob that it can't name. With ask, it finds those out first.
+func (h *Host) pushReferring(ctx context.Context, push Push, ask bool) error {
 	for {
 		if ask {
 			if err := h.dropMissing(ctx, push.Refer); err != nil {
