@@ -161,7 +161,7 @@ func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }
 
 func readsRepo(kind query.Kind) bool {
-	return kind == query.Repo || kind == query.Org || kind == query.Fork || kind == query.Archived
+	return kind == query.Repo || kind == query.Org || kind == query.Ref || kind == query.Fork || kind == query.Archived
 }
 
 // iterate combines the iterators that leaf gives into one that yields a superset of where e

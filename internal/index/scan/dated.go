@@ -19,6 +19,9 @@ func (all *Sights) Dated(epoch uint64) *Sights {
 		in := &dated.contents[i]
 		in.endings, in.labelled = in.endings.Dated(epoch), in.labelled.dated(epoch)
 	}
+	if all.refs != nil {
+		dated.refs = all.refs.Dated(epoch)
+	}
 	return &dated
 }
 

@@ -113,9 +113,11 @@ func (s *shardView) labelledDocs(index int) segment.Within {
 	for i, choices := range s.labels {
 		others := s.ownDocsLabelled(in, choices)
 		for _, label := range choices {
-			public := in.labelled.of(label)
-			within[i] = append(within[i], public.docs)
-			others = slices.AppendSeq(others, public.endings.At(s.view.ContentEpoch))
+			for part := in; part != nil; part = part.joined {
+				public := part.labelled.of(label)
+				within[i] = append(within[i], public.docs)
+				others = slices.AppendSeq(others, public.endings.At(s.view.ContentEpoch))
+			}
 		}
 		s.spend(len(others) * costOfTest)
 		within[i] = append(within[i], in.segment.SetOf(others))

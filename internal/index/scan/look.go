@@ -26,12 +26,21 @@ func (r *request) look() {
 		r.fewOwnLists = own.ToArray()
 	}
 	for _, s := range r.shards {
+		if r.refScope != nil && r.refScope.selectsRefs() {
+			s.guard(s.joinRefs)
+		}
 		s.runSights, s.contentSights = r.runSightLists.Make(len(s.Stack)), r.contentSightLists.Make(len(s.Contents))
 		if !r.run.Ranker.Admin && r.err == nil {
 			s.guard(s.lookAt)
 		}
+		if r.refScope != nil {
+			s.guard(s.selectRefs)
+		}
 		var seen int64
 		for i, in := range s.Contents {
+			if r.run.Ranker.Admin {
+				s.contentSights[i] = s.Sights.contents[i].forAdmin
+			}
 			seen += in.TextInSight(s.contentSights[i])
 		}
 		s.fromDisk = r.run.MemoryPerShard > 0 && seen > r.run.MemoryPerShard

@@ -21,7 +21,7 @@ func (s *shardView) ownFrom(index int) uint8 {
 	}
 	public, seen := s.Sights.contents[index].public.InNarrow(), s.Contents[index].NarrowInSight(s.contentSights[index])
 	if 2*public > seen { // Most of what is in sight in the private partitions has become public.
-		return allPartitions
+		return refPartition
 	}
 	return privatePartitions
 }

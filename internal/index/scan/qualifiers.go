@@ -31,7 +31,10 @@ func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, s
 		path := at.Path()
 		holds, steps = on.matcher(term).MatchPathSteps(path)
 		return holds, max(steps, len(path))
-	case query.Repo:
+	case query.Repo, query.Ref:
+		if r.refScope != nil {
+			return r.holdsForRef(term, at.Repo()), 0
+		}
 		return at.Repo() == r.name(term), 0
 	case query.Org:
 		return at.Owner() == r.name(term) && at.Owner() != 0, 0
@@ -64,6 +67,9 @@ var propertyOf = [...]locations.Kind{
 
 // positions returns a superset of a run's positions in sight for which holdsAt is true.
 func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
+	if kind := s.Terms[term].Kind; kind == query.Ref || s.refScope != nil && kind.NamesRepos() && in.HoldsRefs() {
+		return s.positionsOfRef(in)
+	}
 	switch t := &s.Terms[term]; t.Kind {
 	case query.Text, query.Path:
 		return s.withPath(term, in)

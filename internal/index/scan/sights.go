@@ -21,6 +21,8 @@ type Sights struct {
 	lives     []*locations.Lives
 	lastEpoch uint64
 	contents  []contentSights
+	// All of that is for default branches. refs has the same for branches and tags, unless there are none.
+	refs *Sights
 }
 
 // contentSights is the part of Sights for one segment.
@@ -35,6 +37,7 @@ type contentSights struct {
 	labelled publicLabels
 	// private is by run.
 	private []privateDocs
+	forRefs
 }
 
 // privateDocs are a segment's docs of the blobs at a run's private positions, which may be dead.
@@ -85,8 +88,19 @@ func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
 // NewSights returns those of some parts. For each, it goes on from the first of some earlier Sights that has it.
 // So its work follows the size of the parts that those lack.
 func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Sights) *Sights {
+	defaults, refs := stack.Split()
+	d := derivation{horizon: horizon, pacer: pacer, earlier: earlier}
+	all := d.derive(contents, defaults)
+	if len(refs) > 0 {
+		d.ofRefs, d.earlier = true, sightsOfRefs(earlier)
+		all.refs = d.derive(contents, refs)
+	}
+	return all
+}
+
+func (d *derivation) derive(contents []Content, stack locations.Stack) *Sights {
 	all := &Sights{stack: stack, lives: make([]*locations.Lives, len(stack)), contents: make([]contentSights, len(contents))}
-	d := derivation{Sights: all, horizon: horizon, pacer: pacer, earlier: earlier}
+	d.Sights = all
 	for i, run := range stack {
 		all.lives[i] = d.livesOf(run, stack[i+1:])
 		if epoch := run.LastEpoch(); epoch != segment.Undated {
@@ -100,15 +114,20 @@ func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer 
 }
 
 // IsPlaced reports whether a doc of one of the segments may have a location. If none has, it is only staged.
-func (all *Sights) IsPlaced(index int) bool { return all.contents[index].isPlaced }
+func (all *Sights) IsPlaced(index int) bool {
+	return all.IsOnDefaults(index) || all.refs != nil && all.refs.contents[index].isPlaced
+}
 
-// Placed takes the segments that the Sights are of. It returns both without those that are only staged, in which no request can find anything.
+// IsOnDefaults is IsPlaced for the locations on default branches alone.
+func (all *Sights) IsOnDefaults(index int) bool { return all.contents[index].isPlaced }
+
+// Placed takes the segments that the Sights are of. It returns both without those in which a search of default branches can find nothing.
 func (all *Sights) Placed(contents []Content) ([]Content, *Sights) {
 	if !slices.ContainsFunc(all.contents, func(in contentSights) bool { return !in.isPlaced }) {
 		return contents, all
 	}
 	placed, own := make([]Content, 0, len(contents)), *all
-	own.contents = make([]contentSights, 0, len(contents))
+	own.contents, own.refs = make([]contentSights, 0, len(contents)), nil
 	for i, in := range all.contents {
 		if in.isPlaced {
 			placed, own.contents = append(placed, contents[i]), append(own.contents, in)
@@ -123,6 +142,7 @@ type derivation struct {
 	horizon uint64
 	pacer   *sched.Pacer
 	earlier []*Sights
+	ofRefs  bool
 	spans   locations.Spans
 }
 
@@ -154,7 +174,13 @@ func (d *derivation) earlierOf(in *Content) (contentSights, *Sights) {
 			}
 		}
 	}
-	return contentSights{segment: in.Segment, public: in.NewSight(segment.DocRange{End: in.firstPrivate()})}, new(Sights)
+	// The empty range divides the refs' docs from the private ones, so that those who read the latter needn't go through the former.
+	firstOfRefs := in.firstIn(refPartition)
+	fresh := contentSights{segment: in.Segment, public: in.NewSight(segment.DocRange{End: in.firstPrivate()}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
+	if !d.ofRefs {
+		fresh.forAdmin = in.newAdminSight()
+	}
+	return fresh, new(Sights)
 }
 
 func (d *derivation) sightsOf(in *Content) contentSights {
@@ -162,17 +188,22 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 	next := contentSights{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
 	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
+	forRefs := refChanges{in: in, known: known.forRefs, ofRefs: d.ofRefs}
 	for i, run := range d.stack {
 		if met := slices.Index(from.stack, run); met >= 0 {
 			next.private[i] = known.private[met]
 			continue
 		}
-		if run.OnlyReranks() {
+		if run.OnlyReranks() && !d.ofRefs {
 			continue
 		}
 		var positions locations.Positioner
 		var private []listedDoc
 		for doc, span := range d.inBoth(in.Segment, run) {
+			forRefs.add(doc, span.Tiers())
+			if run.OnlyReranks() {
+				continue
+			}
 			next.isPlaced = next.isPlaced || span.Tiers() != 0
 			for list, position := range positions.Private(span) {
 				private = append(private, listedDoc{list, run.At(position).Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
@@ -188,6 +219,7 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 	}
 	next.endings = known.endings.With(endings, d.horizon)
 	next.labelled = labels.finish(d.horizon)
+	next.forRefs = forRefs.finish()
 	return next
 }
 

@@ -121,7 +121,7 @@ type change struct {
 	spared    int
 
 	contents []content
-	runs     []run // nil if the version stays
+	runs     []run
 	sights   *scan.Sights
 }
 
@@ -146,9 +146,16 @@ func (c *change) prepare() error {
 	for i := range c.contents {
 		c.contents[i] = c.promote(c.contents[i])
 	}
-	c.runs = slices.Concat(c.current.runs, c.added)
-	if err := c.mergeNewest(); err != nil {
-		return err
+	before := stacksOf(c.current.runs)
+	for i, stack := range stacksOf(stacked(c.current.runs, c.added)) {
+		if len(stack) > len(before[i]) {
+			merged, err := c.mergeNewest(stack)
+			if err != nil {
+				return err
+			}
+			stack = merged
+		}
+		c.runs = append(c.runs, stack...)
 	}
 	var prepared []*scan.Sights
 	if c.rehearsed != nil {
@@ -247,43 +254,42 @@ func (c *change) publishRuns(p *stagedPush, runs []run, to locations.Filing) err
 	return nil
 }
 
-// seal turns the loose events into a run.
+// seal turns the loose events into a run, or one for each stack.
 func (c *change) seal() error {
 	if len(c.loose) == 0 {
 		return nil
 	}
-	r, err := c.buildRun(c.ctx, c.loose)
+	built, err := c.buildRuns(c.ctx, c.loose)
 	if err != nil {
 		return err
 	}
 	c.loose = nil
-	c.added = append(c.added, r)
-	c.made = append(c.made, r)
+	c.added = append(c.added, built...)
+	c.made = append(c.made, built...)
 	return nil
 }
 
-// mergeNewest keeps the newest runs few. Searches may be waiting for the step, so it leaves all but the
+// mergeNewest keeps a stack's newest runs few. Searches may be waiting for the step, so it leaves all but the
 // smallest merges to Maintain. If that is busy or behind, it takes a few milliseconds at most.
-func (c *change) mergeNewest() error {
-	from := newestToMerge(c.runs, c.now(), maxLooseEvents)
-	if len(c.runs)-from <= maxWaitingRuns {
-		from = newestToMerge(c.runs, c.now(), tinyRun)
+func (c *change) mergeNewest(stack []run) ([]run, error) {
+	from := newestToMerge(stack, c.now(), maxLooseEvents)
+	if len(stack)-from <= maxWaitingRuns {
+		from = newestToMerge(stack, c.now(), tinyRun)
 	}
-	if from == len(c.runs)-1 {
-		return nil
+	if from == len(stack)-1 {
+		return stack, nil
 	}
-	merged, err := c.mergeRuns(c.ctx, c.runs[from:], c.progress.Horizon, from == 0, false)
+	merged, err := c.mergeRuns(c.ctx, stack[from:], c.progress.Horizon, from == 0, false)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.auditDue = c.auditDue || expired(c.runs[from:], c.progress.Horizon) > 0
-	c.runs = append(c.runs[:from], merged)
+	c.auditDue = c.auditDue || expired(stack[from:], c.progress.Horizon) > 0
 	c.made = append(c.made, merged)
-	return nil
+	return replaced(stack, stack[from:], merged), nil
 }
 
 func (c *change) commit() {
-	if c.runs == nil {
+	if len(c.added) == 0 {
 		c.mu.Lock()
 		c.advance(c.step)
 		c.mu.Unlock()
@@ -305,7 +311,9 @@ func (c *change) commit() {
 			continue
 		}
 		for seq, p := range c.staged {
-			if p.repo == a.Repo {
+			// A replica that is far behind may have staged a push of the next ref to have this id.
+			isLater := wire.IsRef(p.repo) && seq > c.progress.LastPush
+			if p.repo == a.Repo && !isLater {
 				c.discard(seq)
 			}
 		}

@@ -48,7 +48,7 @@ func (v *version) lackingContent() map[blob.ID]*classifier {
 		}
 		if lacking[id] == nil {
 			lacking[id] = newClassifier(v, id)
-			lacking[id].tiers = lacking[id].spans.Tiers()
+			lacking[id].tiers = lacking[id].spans.DefaultTiers()
 		}
 		lacking[id].grammars |= grammars
 	}

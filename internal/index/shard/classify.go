@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // classifier gives one blob's class at any path. The class depends on nothing else, so
@@ -27,7 +28,7 @@ type classifier struct {
 	content locations.Flags
 	doc     segment.Doc
 
-	// grammars are those of the locations that were classified, and that may need a copy. tiers are those of all.
+	// grammars are those of the locations that were classified, and that may need a copy. tiers are those of all on default branches.
 	grammars segment.Grammars
 	tiers    locations.TierSet
 	// covered are the grammars that newCopy has dealt with.
@@ -100,7 +101,9 @@ func (c *classifier) classify(e *locations.Event) bool {
 	if !known || c.v.outdated || c.file != nil {
 		c.grammars |= grammarsOf(e.Class.Language)
 	}
-	c.tiers |= 1 << e.Class.Flags.Tier(e.Word)
+	if !wire.IsRef(e.Repo) {
+		c.tiers |= 1 << e.Class.Flags.Tier(e.Word)
+	}
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -41,15 +42,16 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 }
 
 // From unusualSeed on, histories also have long paths, and repositories that are opening or withheld.
-const unusualSeed = 1000
+// From refSeed on, they have branches and tags, and every other one is unusual.
+const unusualSeed, refSeed = 1000, 2001
 
-// seeds returns so many ordinary ones, and a third as many unusual ones.
+// seeds returns so many ordinary ones, and a third as many of each other kind.
 func seeds(count uint64) (all []uint64) {
 	for seed := range count {
 		all = append(all, seed)
 	}
 	for seed := range count / 3 {
-		all = append(all, unusualSeed+seed)
+		all = append(all, unusualSeed+seed, refSeed+seed)
 	}
 	return all
 }
@@ -62,6 +64,7 @@ type history struct {
 	lastRepo    uint32
 	publicOneIn int
 	unusual     bool
+	hasRefs     bool
 	pool        []string // contents to use again
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
@@ -76,6 +79,9 @@ func newHistory(t testing.TB, seed uint64) *history {
 		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, reuseEpochs: map[*testPush]uint64{},
 	}
 	h.attributes, h.unusual = h.someAttributes, seed >= unusualSeed
+	if seed >= refSeed {
+		h.hasRefs, h.unusual = true, seed%2 == 0
+	}
 	return h
 }
 
@@ -159,9 +165,9 @@ func (h *history) step() {
 	change := func(repo, word uint32) { u.Access = append(u.Access, &wire.AccessChange{Repo: repo, Word: word}) }
 	for range pick(h.Rand, 0, 1, 1, 2, 3, 12) {
 		if len(h.repos) == 0 || h.IntN(3) == 0 {
-			h.lastRepo++
-			h.repos = append(h.repos, h.lastRepo)
-			change(h.lastRepo, h.newWord())
+			id := h.newID()
+			h.repos = append(h.repos, id)
+			change(id, h.newWord())
 		}
 		u.Accepted = append(u.Accepted, h.accept(pick(h.Rand, h.repos...)))
 	}
@@ -295,7 +301,7 @@ func (h *history) ask() {
 	if a != e && h.IntN(2) == 0 {
 		run.Ranker = h.caller()
 	}
-	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
+	req.View = view(h.onRefs(h.query(pick(h.Rand, 0, 1, 2, 2))), e, a)
 	if h.unusual {
 		req.View.Withheld = h.withheldFrom(run.Ranker, e)
 		req.View.Opening = h.openingAt(e)
@@ -305,7 +311,7 @@ func (h *history) ask() {
 
 // withheldFrom returns each opening repository whose list a caller lacks, as the catalog does, and a few others.
 func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32) {
-	for repo := uint32(1); repo <= h.lastRepo; repo++ {
+	for _, repo := range slices.Sorted(maps.Keys(h.words)) {
 		word := h.table.Word(repo, epoch)
 		if word.IsOpening() && !who.CanRead(access.Private(word.List())) || h.IntN(10) == 0 {
 			repos = append(repos, repo)
@@ -316,7 +322,7 @@ func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32)
 
 // openingAt gives each opening repository some stars, from none to the most that count.
 func (h *history) openingAt(epoch uint64) (repos []*wire.OpeningRepo) {
-	for repo := uint32(1); repo <= h.lastRepo; repo++ {
+	for _, repo := range slices.Sorted(maps.Keys(h.words)) {
 		if h.table.Word(repo, epoch).IsOpening() {
 			repos = append(repos, &wire.OpeningRepo{Id: repo, Stars: 1<<((uint64(repo)+epoch)%16) - 1})
 		}
@@ -338,7 +344,7 @@ func (h *history) checkDigests() {
 	}
 	got, found := map[[2]uint32][2]uint64{}, map[blob.ID]bool{}
 	for _, s := range h.shards {
-		digests, err := s.Digest(&wire.DigestRequest{Epoch: epoch, Last: h.lastRepo})
+		digests, err := s.Digest(&wire.DigestRequest{Epoch: epoch, Last: math.MaxUint32})
 		require.NoError(h.t, err)
 		for _, d := range digests {
 			got[[2]uint32{d.Shard, d.Repo}] = [2]uint64{d.Files, d.Sum}

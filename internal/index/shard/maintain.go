@@ -72,7 +72,16 @@ func mergeSuffix(weights []weight, quiet time.Duration, start func(from int) job
 }
 
 func (s *Shard) nextRunMerge(quiet time.Duration) job {
-	runs, weights := s.freeRuns()
+	for _, stack := range stacksOf(s.current.runs) {
+		if merge := s.nextMergeIn(stack, quiet); merge != nil {
+			return merge
+		}
+	}
+	return nil
+}
+
+func (s *Shard) nextMergeIn(stack []run, quiet time.Duration) job {
+	runs, weights := s.freeRuns(stack)
 	merge := mergeSuffix(weights, quiet, func(from int) job { return s.runMerge(runs[from:], quiet >= minWait) })
 	if merge != nil {
 		return merge
@@ -102,14 +111,15 @@ func (s *Shard) nextAudit(time.Duration) job {
 }
 
 func (s *Shard) nextContentMerge(quiet time.Duration) job {
-	runs, runWeights := s.freeRuns()
 	contents, weights := s.freeContents()
 	return mergeSuffix(weights, quiet, func(from int) job {
-		switch {
-		case len(runs) == len(s.current.runs) && sweepRunsFirst(runWeights, weights[from:]):
-			return s.runMerge(runs, quiet >= minWait)
-		case len(runs) < len(s.current.runs) && weights[from].size > largePart:
-			return nil // The merge of runs that is under way may show more to be dead.
+		for _, stack := range stacksOf(s.current.runs) {
+			switch runs, runWeights := s.freeRuns(stack); {
+			case len(runs) == len(stack) && sweepRunsFirst(runWeights, weights[from:]):
+				return s.runMerge(runs, quiet >= minWait)
+			case len(runs) < len(stack) && weights[from].size > largePart:
+				return nil // The merge of runs that is under way may show more to be dead.
+			}
 		}
 		return s.contentMerge(contents[from:], quiet >= minWait)
 	})
@@ -171,7 +181,7 @@ func (s *Shard) claim(parts []*part, memory int64, work func(context.Context, sn
 
 func (s *Shard) runMerge(inputs []run, quiet bool) job {
 	return s.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
-		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, inputs[0] == snap.runs[0], quiet)
+		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, snap.isOldest(inputs[0]), quiet)
 		if err != nil {
 			return err
 		}
@@ -371,8 +381,8 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 					d.grammars |= grammarsOf(language)
 				}
 			}
-			if tiers := spans.Tiers(); tiers != 0 {
-				d.key.Tier = scan.PartitionFor(tiers)
+			if spans.Tiers() != 0 {
+				d.key.Tier = scan.PartitionFor(spans.DefaultTiers())
 				kept = append(kept, d)
 			} else {
 				unplaced = append(unplaced, d)

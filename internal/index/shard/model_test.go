@@ -158,8 +158,8 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		return len(q.definitions(p, i)) > 0
 	case query.Path:
 		return q.regexps[i].MatchString(p.path)
-	case query.Repo:
-		return p.repo == q.view.Names[i]
+	case query.Repo, query.Ref:
+		return nameHolds(&term, q.view.Names[i], p.repo)
 	case query.Org:
 		if w.IsPublic() {
 			return w.PublicOwner() == q.view.Names[i]
@@ -193,6 +193,9 @@ func (q *modelQuery) tier(p *modelPlace) uint8 {
 }
 
 func (q *modelQuery) couldRead(run scan.Run, p *modelPlace) bool {
+	if wire.IsRef(p.repo) && !q.HasRefs() {
+		return false
+	}
 	return run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) && !slices.Contains(q.view.Withheld, p.repo)
 }
 

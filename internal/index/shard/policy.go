@@ -276,9 +276,8 @@ func textBytes(contents []content) (n int64) {
 	return n
 }
 
-// freeRuns returns the runs that are newer than any that a merge has claimed. The caller holds write.
-func (s *Shard) freeRuns() ([]run, []weight) {
-	all := s.current.runs
+// freeRuns returns the runs of a stack that are newer than any that a merge has claimed. The caller holds write.
+func (s *Shard) freeRuns(all []run) ([]run, []weight) {
 	first := len(all)
 	for first > 0 && !all[first-1].claimed {
 		first--
@@ -306,9 +305,13 @@ func expired(runs []run, horizon uint64) (events int) {
 // wouldMerge reports whether a merge is running, or would be if the shard stayed quiet. The caller holds write.
 func (s *Shard) wouldMerge() bool {
 	const forever = time.Duration(math.MaxInt64)
+	for _, stack := range stacksOf(s.current.runs) {
+		runs, weights := s.freeRuns(stack)
+		if chooseSuffix(weights, forever) < len(runs) || len(runs) < len(stack) {
+			return true
+		}
+	}
 	contents, contentWeights := s.freeContents()
-	runs, runWeights := s.freeRuns()
 	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(s.current.contents) ||
-		chooseSuffix(runWeights, forever) < len(runs) || len(runs) < len(s.current.runs) ||
 		len(s.chooseUnindexed(segment.SmallText)) > 0
 }

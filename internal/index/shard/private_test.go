@@ -25,10 +25,11 @@ const othersList = 9
 func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
 	t.Parallel()
 	count, questions := unlessShort(*histories, 3), unlessShort(60, 15)
-	for seed := range count {
+	for _, seed := range seeds(count) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)
+			h.unusual = false // Its requests say nothing of repositories that are opening.
 			for range 3 {
 				for range 12 {
 					h.step()
@@ -41,7 +42,7 @@ func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
 			for _, run := range []scan.Run{{}, member(1+h.Uint32N(5), 1+h.Uint32N(5))} {
 				alone := h.readablePart(run)
 				for range questions {
-					source := h.probingQuery()
+					source := h.onRefs(h.probingQuery())
 					h.compareSearch(alone, source, run)
 					h.compareCount(alone, source, run)
 				}
@@ -50,15 +51,15 @@ func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
 	}
 }
 
-// pushOthers adds a private repository. Many of its files are copies of others, in other languages too.
+// pushOthers adds a private repository or ref. Many of its files are copies of others, in other languages too.
 func (h *history) pushOthers() {
-	h.lastRepo++
-	h.setWord(h.lastRepo, access.Private(othersList))
+	id := h.newID()
+	h.setWord(id, access.Private(othersList))
 	files := map[string]string{}
 	for i := range pick(h.Rand, 1, 50, 1500) {
 		files[fmt.Sprint(i, "/", h.path())] = h.content()
 	}
-	h.push(h.lastRepo, files)
+	h.push(id, files)
 }
 
 // readablePart returns new shards that hold only the locations which a caller can read now.

@@ -55,22 +55,24 @@ func (r *Relocator) flush(ctx context.Context) error {
 	if err != nil || len(events) == 0 {
 		return err
 	}
-	built, err := s.buildRun(ctx, events)
+	built, err := s.buildRuns(ctx, events)
 	if err != nil {
 		return err
 	}
-	defer built.letGo()
+	defer letGo(built)
 
 	s.write.Lock()
 	defer s.write.Unlock()
 	contents := slices.Clone(s.current.contents)
 	for i := range contents {
-		contents[i] = contents[i].promote(built.Run)
+		for _, r := range built {
+			contents[i] = contents[i].promote(r.Run)
+		}
 	}
 	// Both lack these locations.
 	s.setFormer(former{})
 	s.dropRehearsals(func(*rehearsal) bool { return true })
-	s.install(contents, append(slices.Clip(s.current.runs), built), nil)
+	s.install(contents, stacked(s.current.runs, built), nil)
 	return nil
 }
 

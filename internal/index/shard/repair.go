@@ -104,7 +104,7 @@ func Salvage(dir string, table *access.Table, donors []string) (*Shard, *Loss, e
 	return s, loss, err
 }
 
-// dropWhatIsLost leaves one run, with only the locations that are live and whole. No trace of
+// dropWhatIsLost leaves one run in each stack, with only the locations that are live and whole. No trace of
 // the others may stay, since a blob that has an event is taken to have its content.
 func (s *Shard) dropWhatIsLost(loss *Loss) error {
 	return s.call(context.Background(), func(ctx context.Context) error {
@@ -123,13 +123,15 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 			if err := c.seal(); err != nil {
 				return err
 			}
-			merged, err := s.mergeRuns(ctx, slices.Concat(s.current.runs, c.added), s.progress.Epoch, true, false)
-			if err != nil {
-				return err
-			}
-			defer merged.letGo()
-			if merged.Len() > 0 {
-				runs = []run{merged}
+			for _, stack := range stacksOf(stacked(s.current.runs, c.added)) {
+				merged, err := s.mergeRuns(ctx, stack, s.progress.Epoch, true, false)
+				if err != nil {
+					return err
+				}
+				defer merged.letGo()
+				if merged.Len() > 0 {
+					runs = append(runs, merged)
+				}
 			}
 		}
 		s.install(s.current.contents, runs, func() { s.progress.Floor = max(s.progress.Floor, s.progress.Epoch) })

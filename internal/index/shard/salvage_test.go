@@ -69,6 +69,7 @@ func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing
 	t.Parallel()
 	for seed := range unlessShort[uint64](8, 2) {
 		h := oneShardHistory(t, seed)
+		h.hasRefs = seed%2 == 1
 		for range 25 {
 			h.step()
 		}

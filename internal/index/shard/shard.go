@@ -175,18 +175,23 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}
-	return scan.Snapshot{
-		Shard: snap.Shard, Contents: snap.placed, Stack: snap.stack, Sights: snap.placedSights, Outlines: &snap.outlines, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: searched{snap},
-	}, nil
+	given := scan.Snapshot{Shard: snap.Shard, Stack: snap.defaultStack, Table: snap.table, ContentBytes: snap.stats.ContentBytes}
+	if view.GetRefs() == nil {
+		given.Contents, given.Sights, given.Holder = snap.placed, snap.placedSights, searched{snap}
+		given.Outlines = &snap.outlines
+	} else {
+		given.Contents, given.Sights, given.Holder = snap.searchable, snap.sights, snap
+	}
+	return given, nil
 }
 
-// searched is a snapshot as a search has it, without the segments that are only staged.
+// searched is a snapshot as a search of default branches has it, without the segments that are only staged or only on refs.
 type searched struct{ snapshot }
 
 // Find implements scan.Holder.
 func (s searched) Find(id blob.ID) (index int, doc uint32, ok bool) {
 	for i := range s.contents {
-		if !s.sights.IsPlaced(i) {
+		if !s.sights.IsOnDefaults(i) {
 			continue
 		}
 		if doc, ok := s.contents[i].Find(id); ok && !s.contents[i].isDropping(doc) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -139,8 +138,9 @@ type run struct {
 // version is the immutable state of a shard. It holds a reference to each of its parts.
 type version struct {
 	contents []content
-	runs     []run // oldest first
-	stack    locations.Stack
+	runs     []run // see stacksOf
+	// stack has all runs, and defaultStack those of default branches.
+	stack, defaultStack locations.Stack
 	// searchable has one for each of contents.
 	searchable []scan.Content
 	// sights is nil until the shard is open.
@@ -175,6 +175,7 @@ func searchable(contents []content) []scan.Content {
 
 func newVersion(contents []content, runs []run) *version {
 	v := &version{contents: contents, runs: runs, stack: stackOf(runs), searchable: searchable(contents)}
+	v.defaultStack = v.stack[:len(stacksOf(runs)[0])]
 	v.refs.Store(1)
 	for p := range v.parts() {
 		p.data.Retain()
@@ -295,15 +296,7 @@ func (s *Shard) prepareSights(ctx context.Context, change func(*version) ([]cont
 
 // with returns c with more promotions.
 func (c content) with(gained scan.Promotions) content {
-	if len(gained) == 0 {
-		return c
-	}
-	all := scan.Promotions{}
-	maps.Copy(all, c.promoted)
-	for tier, docs := range gained {
-		all[tier] = docs.Union(all[tier])
-	}
-	c.promoted = all
+	c.promoted = c.promoted.With(gained)
 	return c
 }
 
@@ -318,7 +311,7 @@ func (c content) promotionsFor(runs locations.Stack, pacer *sched.Pacer) scan.Pr
 	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
 	for _, r := range runs {
 		switch {
-		case r.Positions() == 0:
+		case r.Positions() == 0, r.HoldsRefs(): // The promotions of refs are part of their sights.
 		case int(c.Len()) < r.Blobs()/lookupsPerProbe:
 			for doc := range c.Len() {
 				pacer.Did(perBlob)

@@ -260,6 +260,9 @@ func view(source string, content, accessEpoch uint64) *wire.View {
 		id, _ := strconv.Atoi(strings.TrimPrefix(term.Name, "o/"))
 		v.Names = append(v.Names, uint32(id))
 	}
+	if q.HasRefs() {
+		v.Refs = refScopeOf(q, v.Names)
+	}
 	return v
 }
 

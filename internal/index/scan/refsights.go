@@ -1,0 +1,120 @@
+package scan
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Branches and tags share a shard's segments with the default branches, and nothing else. They have runs and Sights of their own.
+//
+//   - A segment files a blob by its locations on default branches alone. One that has none goes in the refPartition.
+//   - So a search without ref: has no location of a ref in its stack, and no doc of one in its sight. Even the admin's sight ends before that partition.
+//   - The refs' Sights list the docs that rank better on a ref than their partition says, as a Content's Promoted does for default branches.
+//   - A search with ref: joins the two stacks, sights and lists. From there on it is like any other: it
+//     meets candidates in the order of their bounds, stops when its page is full, and is charged the same audits.
+
+// forRefs is what a contentSights has because of branches and tags.
+type forRefs struct {
+	// forAdmin has all docs, but for those in the refPartition that no default branch has had. It is nil if the segment has no such partition.
+	forAdmin *segment.Sight
+	// promoted is in the refs' Sights. Unlike a Content's, it isn't stored.
+	promoted Promotions
+	// joined is the refs' part for the same segment, in the Sights of a request that has joined them.
+	joined *contentSights
+}
+
+// sightsOfRefs returns those that some Sights have.
+func sightsOfRefs(all []*Sights) (refs []*Sights) {
+	for _, one := range all {
+		if one.refs != nil {
+			refs = append(refs, one.refs)
+		}
+	}
+	return refs
+}
+
+// newAdminSight returns a segment's first forAdmin.
+func (c *Content) newAdminSight() *segment.Sight {
+	first := c.firstIn(refPartition)
+	if first == c.Len() {
+		return nil
+	}
+	return new(c.SightBefore(first))
+}
+
+// refChanges gathers what new runs mean for a segment's forRefs.
+type refChanges struct {
+	in     *Content
+	known  forRefs
+	ofRefs bool
+	// gained are new promotions, and adopted the docs in the refPartition that a default branch has now.
+	gained  Promotions
+	adopted []uint32
+}
+
+// add takes a doc, and the tiers of its blob's events in a new run.
+func (c *refChanges) add(doc uint32, tiers locations.TierSet) {
+	switch {
+	case tiers == 0:
+	case c.ofRefs:
+		if c.gained == nil {
+			c.gained = Promotions{}
+		}
+		c.in.Promote(c.gained, doc, tiers)
+	case !c.known.forAdmin.Has(doc):
+		c.adopted = append(c.adopted, doc)
+	}
+}
+
+func (c *refChanges) finish() forRefs {
+	next := c.known
+	for tier, docs := range c.gained {
+		slices.Sort(docs)
+		c.gained[tier] = slices.Compact(docs)
+	}
+	next.promoted = next.promoted.With(c.gained)
+	if len(c.adopted) > 0 {
+		next.forAdmin = new(next.forAdmin.Fork(nil))
+	}
+	for _, doc := range c.adopted {
+		next.forAdmin.Add(c.in.Extent(doc))
+	}
+	return next
+}
+
+// With returns the promotions of both, and changes neither.
+func (p Promotions) With(gained Promotions) Promotions {
+	if len(gained) == 0 {
+		return p
+	}
+	all := Promotions{}
+	maps.Copy(all, p)
+	for tier, docs := range gained {
+		all[tier] = docs.Union(all[tier])
+	}
+	return all
+}
+
+// joinRefs adds the shard's branches and tags to what the request has of it. It must come before any sight is made.
+func (s *shardView) joinRefs() {
+	defaults, refs := s.Sights, s.Sights.refs
+	if refs == nil {
+		return
+	}
+	s.Stack = slices.Concat(defaults.stack, refs.stack)
+	s.Sights = &Sights{stack: s.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
+	for i := range s.Sights.contents {
+		both, theirs := &s.Sights.contents[i], &refs.contents[i]
+		both.forRefs = forRefs{promoted: theirs.promoted, joined: theirs}
+		both.private = slices.Concat(both.private, theirs.private)
+		both.public = both.public.Fork(&s.scratch)
+		both.public.AddSight(&theirs.public)
+		for doc := range theirs.endings.At(s.view.ContentEpoch) {
+			s.spend(costOfTest)
+			both.public.Add(both.segment.Extent(doc))
+		}
+	}
+}
