@@ -27,9 +27,9 @@ type refChoice struct {
 	byTerm   []roaring.Bitmap
 	// newer has those that a later snapshot would select. They count only for the reports of lag and damage.
 	newer *roaring.Bitmap
-	// ofNamed has those of both whose repositories the query names.
+	// ofNamed has the readable ones of both whose repositories the query names.
 	ofNamed []uint32
-	// found says, for each term, that it holds for something in either.
+	// found says, for each term, that it holds for something that the caller can still read.
 	found []bool
 	// holds is consider's scratch space.
 	holds []query.Tri
@@ -149,7 +149,7 @@ func (c *refChoice) consider(one candidate) {
 	c.chargeTerms(one.ref)
 	for i := range c.holds {
 		c.holds[i] = c.holdsFor(one, i)
-		c.found[i] = c.found[i] || c.holds[i] == query.Yes
+		c.found[i] = c.found[i] || c.holds[i] == query.Yes && c.mayKnow(one.id)
 	}
 	isAllowed := c.query.Eval(func(i int) query.Tri { return c.holds[i] }) != query.No
 	// A shard may try the terms on any default branch, so it must know the name of one that they rule out.
@@ -167,7 +167,7 @@ func (c *refChoice) consider(one candidate) {
 	if !isAllowed {
 		return
 	}
-	if isNamed {
+	if isNamed && c.mayKnow(one.id) {
 		c.ofNamed = append(c.ofNamed, one.id)
 	}
 	if one.isNewer {

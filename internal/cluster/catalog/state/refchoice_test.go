@@ -110,6 +110,20 @@ func TestRefTermsMeanTheSameOnEveryPage(t *testing.T) {
 	require.Empty(t, h.begin("ann", "repo:o/r ref:*", first).Named)
 }
 
+// A hint would tell a former reader which names a repository's branches have.
+func TestALostRepositorysRefsLookAbsentAtAnOldSnapshot(t *testing.T) {
+	h := withRefs(t)
+	first := h.Meta().Epoch
+	require.Empty(t, h.begin("ann", "ref:dev OR ref:main", first).Absent)
+	h.write(&wire.Batch{}, setReaders("o/r"))
+	for _, scope := range []string{"", "org:o", "repo:o/r"} {
+		want := h.begin("ann", "ref:nowhere "+scope, first).Absent
+		for _, guess := range []string{"ref:dev ", "ref:v* ", "ref:main "} {
+			require.Equal(t, want, h.begin("ann", guess+scope, first).Absent, guess+scope)
+		}
+	}
+}
+
 func TestLagAndDamageAreOnlyOfWhatIsSelected(t *testing.T) {
 	h := withRefs(t)
 	h.write(&wire.Batch{}, setPublic("o/first"))
