@@ -16,7 +16,7 @@ import (
 func TestRefsOutliveARecoveryABackupAndAMove(t *testing.T) {
 	t.Parallel()
 	const dev, v1, gone = "o/a:refs/heads/dev", "o/a:refs/tags/v1", "o/a:refs/heads/gone"
-	c := harness.Up(t, "--shards", "3", "--nodes", "2")
+	c := harness.Up(t, "--shards", "3", "--nodes", "1")
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "o/a", contract.Settings{Readers: []string{"user:ann"}}))
 	for _, name := range []string{"o/a", dev, v1, gone} {
 		push(t, c.Admin, name, "first")

@@ -44,6 +44,6 @@ func (s *Server) awaitPushUntil(ctx context.Context, deadline time.Time, result 
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: result.Repo, PushNumber: result.PushNumber})
+	_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: result.Repo, PushNumber: result.PushNumber, Accepted: result.Epoch})
 	return err
 }
