@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 )
@@ -11,7 +12,7 @@ type span struct{ least, most int }
 
 func (s span) holds(files int) bool { return s.least <= files && files <= s.most }
 
-// count checks a count by repository. An estimate may be any number, so only its names are checked.
+// count checks a count by repository or by ref. An estimate may be any number, so only its names are checked.
 func (w *walk) count(p page) {
 	w.first, w.whole = p.window, p.window
 	w.damage(page{Answer: &contract.Page{Coverage: p.Count.Coverage}})
@@ -27,6 +28,10 @@ func (w *walk) count(p page) {
 	}
 	listed, sum := map[*repository]bool{}, 0
 	for _, group := range p.Count.Groups {
+		// A count by ref lists every selected ref, so it may have other loads' too, without matches.
+		if group.Files == 0 && w.Query.Root.HasRefs() && !strings.HasPrefix(group.Name, w.Namespace) {
+			continue
+		}
 		sum += group.Files
 		repos := w.mayName(group.Name)
 		explained := false

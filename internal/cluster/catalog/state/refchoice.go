@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 // All its work is on what the caller can read. It is counted, and the query is refused once it is too much.
 type refChoice struct {
 	*scope
+	// parents is the result of findParents.
+	parents *roaring.Bitmap
 	// selected and byTerm are for wire.RefScope.
 	selected *roaring.Bitmap
 	byTerm   []roaring.Bitmap
@@ -61,7 +64,8 @@ func (s *scope) chooseRefs() error {
 			c.wildcards += term.Refs.Wildcards()
 		}
 	}
-	for parent := range roaring.Values(c.findParents()) {
+	c.parents = c.findParents()
+	for parent := range roaring.Values(c.parents) {
 		if c.isTooMuch() {
 			break
 		}
@@ -102,11 +106,16 @@ func (c *refChoice) considerRepo(parent uint32) {
 	if writtenAt(stamped) > c.content {
 		then = c.decodeBrief(c.version(k, stamped, c.content))
 	}
+	var coming *wire.Commit
+	if c.mayKnow(parent) {
+		coming = cmp.Or(current, then).GetAcknowledged()
+	}
 	if then != nil {
-		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(then.Indexed, taken)})
+		// Until its first push is published it has no files, and goes by the name that it will have.
+		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(cmp.Or(then.Indexed, coming), taken)})
 	}
 	if !c.selected.Contains(parent) && c.mayKnow(parent) {
-		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(current.GetAcknowledged(), taken), isNewer: true})
+		c.consider(candidate{id: parent, parent: parent, owner: owner, ref: defaultRef(coming, taken), isNewer: true})
 	}
 }
 
@@ -197,13 +206,15 @@ func (c *refChoice) selects(id uint32) bool {
 	if c.selected.Contains(id) || c.newer.Contains(id) {
 		return true
 	}
-	if wire.IsRef(id) {
+	if wire.IsRef(id) || c.parents.Contains(id) {
 		return false
 	}
 	// findParents leaves out those that only ref:HEAD or ref:* selects, and those whose names are still pending.
 	unlisted := candidate{id: id, parent: id, owner: c.ownerOf(id)}
 	if queue := c.backlog.byRepo[id]; len(queue) > 0 {
 		unlisted.ref = defaultRef(queue[len(queue)-1].Commit, nil)
+	} else if c.table.Word(id, now) == 0 { // Its pushes were dropped with it.
+		unlisted.ref = defaultRef(c.briefRepo(id, c.content).GetAcknowledged(), nil)
 	}
 	return c.allows(unlisted)
 }

@@ -160,6 +160,34 @@ func TestLagAndDamageAreOnlyOfWhatIsSelected(t *testing.T) {
 	require.Empty(t, older.View.Refs.Selected)
 }
 
+func TestADefaultBranchThatIsLeftOutByItsNameIsNeverReportedAsBehind(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setPublic("o/r"), setPublic("o/plain"), setPublic("o/deleted"))
+	h.index(&wire.Commit{Id: "c1"}, dev)
+	var pushes []uint64
+	for _, name := range []string{"o/r", "o/plain", "o/deleted"} {
+		h.write(&wire.Batch{}, h.prepare(name, &wire.Commit{Id: "c1", Branch: "main"}))
+		pushes = append(pushes, h.Meta().LastPush)
+	}
+	snapshot := h.Meta().Epoch
+	requireLags := func() {
+		for text, want := range map[string]uint32{"ref:* -ref:main": 0, "ref:main": 3, "ref:*": 3} {
+			q, err := query.Parse(text)
+			require.NoError(t, err)
+			h.view(func(v *View) {
+				begun, err := v.Begin(&wire.BeginRequest{Snapshot: snapshot}, q, dawn.Add(time.Minute))
+				require.NoError(t, err)
+				require.Equal(t, want, begun.Lag.Repos, text)
+			})
+		}
+	}
+	requireLags()
+	h.write(&wire.Batch{Publish: pushes[:2]})
+	requireLags()
+	h.writeUnseen("deletion", deleteName("o/deleted"))
+	requireLags()
+}
+
 func (h *history) addTagged(owner string, repos, tags int, settings func(name string) *wire.Command) {
 	for i := range repos {
 		name := fmt.Sprint(owner, "/", i)
