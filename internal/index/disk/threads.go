@@ -8,21 +8,21 @@ import (
 // spareThreads lets short reads of the machine's disk keep their threads.
 //
 // A usual system call wakes Go's monitor, which then polls every 20 µs, and hands the reader's place to another thread.
-// The reader must queue for it again. For reads of an SSD that takes a tenth of a shard's CPU, and under load it has dozens
-// of searches half done at once. So as many reads as the process has threads to spare don't tell the scheduler.
+// The reader must queue for it again. For reads of an SSD that takes nearly a tenth of a shard's CPU.
+// So as many reads as the process has threads to spare don't tell the scheduler.
 //
 // The collector must wait for such a read before it can pause the process. So after one that was sluggish, all reads are usual for a while.
 type spareThreads struct {
 	free atomic.Int32
-	// lastSluggish is in Unix nanoseconds.
-	lastSluggish atomic.Int64
+	// waryUntil is nil until a read has been sluggish.
+	waryUntil atomic.Pointer[time.Time]
 }
 
 const (
 	// sluggishRead is a hundred times what an SSD takes, and is about when a gateway asks the twin.
 	sluggishRead = 25 * time.Millisecond
-	// With a disk that stays sluggish, a collection seldom meets the few reads that try it every waryFor.
-	waryFor = 10 * time.Second
+	// Reads are then usual for wariness times as long as that one took. So if the disk stays sluggish, few collections meet one.
+	wariness = 20
 )
 
 var spare spareThreads
@@ -33,7 +33,7 @@ func SpareThreads(count int32) { spare.free.Store(count) }
 // use runs a call that keeps its thread, and reports whether one could be spared for it.
 func (s *spareThreads) use(call func()) bool {
 	began := time.Now()
-	if began.Sub(time.Unix(0, s.lastSluggish.Load())).Abs() < waryFor {
+	if until := s.waryUntil.Load(); until != nil && began.Before(*until) {
 		return false
 	}
 	defer s.free.Add(1)
@@ -41,8 +41,8 @@ func (s *spareThreads) use(call func()) bool {
 		return false
 	}
 	call()
-	if time.Since(began) >= sluggishRead {
-		s.lastSluggish.Store(time.Now().UnixNano())
+	if took := time.Since(began); took >= sluggishRead {
+		s.waryUntil.Store(new(began.Add(wariness * took)))
 	}
 	return true
 }

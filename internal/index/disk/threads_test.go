@@ -35,7 +35,7 @@ func TestNoThreadWaitsForASluggishDisk(t *testing.T) {
 		threads.free.Store(1)
 		require.True(t, threads.use(func() { time.Sleep(sluggishRead) }))
 		require.False(t, threads.use(t.FailNow))
-		time.Sleep(waryFor)
+		time.Sleep(wariness * sluggishRead)
 		require.True(t, threads.use(func() {}))
 	})
 }
