@@ -74,15 +74,15 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Text, query.Path:
 		return s.withPath(term, in)
 	case query.Repo:
-		return s.seenOf(term, in, in.With(locations.ByRepo, s.name(term)))
+		return s.seenOf(term, in, locations.ListOf(locations.ByRepo, s.name(term)))
 	case query.Org:
-		return s.seenOf(term, in, in.With(locations.ByOwner, s.name(term)))
+		return s.seenOf(term, in, locations.ListOf(locations.ByOwner, s.name(term)))
 	case query.Language:
 		return s.withLanguage(term, in)
 	case query.Content, query.Symbol:
 		return segment.Empty
 	default:
-		return s.seenOf(term, in, in.With(propertyOf[t.Kind], 0))
+		return s.seenOf(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	}
 }
 
@@ -99,7 +99,7 @@ func (s *shardView) withLanguage(term int, in *locations.Run) segment.Iterator {
 	names := s.dialects[term]
 	lists := s.iterators.Make(len(names))[:0]
 	for _, name := range names {
-		if list := s.seenOf(term, in, in.WithLanguage(name)); list.Estimate() > 0 {
+		if list := s.seenOf(term, in, locations.ListOfLanguage(name)); list.Estimate() > 0 {
 			lists = append(lists, list)
 		}
 	}

@@ -18,6 +18,11 @@ type seenList struct {
 	copied    *segment.Subset
 }
 
+type listInRun struct {
+	run  *locations.Run
+	name locations.ListName
+}
+
 // fewTerms with one list cover what people type. A copy can take milliseconds.
 const fewTerms = 4
 
@@ -38,22 +43,24 @@ func (l *seenList) admits(term int) bool {
 }
 
 // seenOf returns what is in sight of one of a run's own lists, for a term. It narrows each only once, whatever the query.
-func (s *shardView) seenOf(term int, in *locations.Run, list locations.List) segment.Iterator {
+// An absent list takes the same steps as one that is wholly hidden, or each term would tell them apart.
+func (s *shardView) seenOf(term int, in *locations.Run, name locations.ListName) segment.Iterator {
 	sight := s.sightOf(in)
-	if sight == nil || len(list) == 0 {
-		return s.iteratorOf(list)
+	if sight == nil {
+		return s.iteratorOf(in.Named(name))
 	}
-	seen, ok := s.seenLists[&list[0]]
+	key := listInRun{in, name}
+	seen, ok := s.seenLists[key]
 	if !ok {
-		seen.SeenList = in.Narrow(sight, list)
+		seen.SeenList = in.Narrow(sight, in.Named(name))
 	}
 	if seen.copied == nil && !seen.admits(term) {
 		seen.copied = seen.Copy(in, s.scratch.Spend)
 	}
 	if s.seenLists == nil {
-		s.seenLists = map[*uint32]seenList{}
+		s.seenLists = map[listInRun]seenList{}
 	}
-	s.seenLists[&list[0]] = seen
+	s.seenLists[key] = seen
 	switch {
 	case seen.Estimate() == 0:
 		return segment.Empty

@@ -33,9 +33,12 @@ func BenchmarkGuesses(b *testing.B) {
 			w.withdrawMany(s, 300, access.Private(s.list))
 		},
 	}
+	// Other text has other ids, which move the readable files about. That changes times too, and tells nothing of the text.
+	control := unguessed
+	control.word = "yszxvtqwuryqtxzsvurwyqzt"
 	for how, hide := range hidden {
 		var worlds []*world
-		for _, s := range []secret{guessed, unguessed, unguessed} {
+		for _, s := range []secret{guessed, unguessed, control} {
 			w := newWorld(b, 1)
 			hide(w, s)
 			worlds = append(worlds, w)
