@@ -84,5 +84,33 @@ Those figures were calculated, and far too low: see [what dead files cost](dead-
 |---|---|
 | What the caller could read at a snapshot that they hold | Whole, until that expires |
 | That a readable file has some unreadable copy, which moves it to another partition and adds a location to step over | 2 to 4 µs of counted work in 660 to 1,500, for a query that visits every file. No other guess of the tests showed it |
-| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is | About 1.5 ns a block. With 3,000 hidden files that all have a word, 150 parts of it or `symbol:` took a member 153 µs longer at d26cf91, and 90 at 1b70382. A list that is a bitmap is now masked before it is decoded, which leaves 10 µs. With 400 such files the lists aren't bitmaps, and the gap is 15 µs, so in a large segment it still grows with their number. Only padding every read would close it. A guess at the name of such a repository or its owner takes 9 µs longer, and took 16 |
+| A list's hidden blocks are decoded where they lie among visible ones, which tells how common a gram is. That holds for private files beside a member's own, and for withdrawn ones until they are merged | About 1.5 ns for each block of each list that is read. See below |
 | How much is stored | |
+
+### How far a caller can magnify it
+
+These are a member's median gaps in `BenchmarkGuesses`, in µs, for a guess of 24 letters. The larger figures are the worst of its queries of 150 terms. The old ones are from 40 turns on a busy machine.
+
+| Hidden files that have the guess | 42a7b6e1, worst | Now: one term | 150 copies of it | Worst |
+|---|---|---|---|---|
+| 400 private | 14 | 0.9 | 1.7 | 12 |
+| 3,000 private | 22 | 0.5 | 0.6 | 8 |
+| 400 just deleted | 15 to 40 | 1.1 | 1.4 | 15 |
+| 3,000 just turned private | 128 | 0.7 | 1.1 | 9 |
+| 300 just turned private, and 100 readable ones | 1,400 or more | 6 | 25, in 5,400 | 77, in 1,750 |
+
+In the last row, two wrong guesses differ by up to 60 µs, since other ids move the readable files about. Its queries of 40 ms vary by more than a millisecond, and are left out.
+
+- **Repeating a term gains next to nothing.** A request [copies what is in sight](bugs/a-published-guess-multiplied-the-gap.md) of a list that it keeps reading. With up to 224 blocks in sight, the seventh read is the last.
+  Each thousand more that a caller publishes in that segment buys them up to four more terms' reads, which also take the time of those blocks.
+- **Distinct grams add up,** each once. So the worst query shows about as many times one term's gap as the guess has letters. A term that reads all those lists must be allowed, since it is an ordinary search.
+- **A list's gap has a ceiling.** With a block in eight it is a bitmap, which is masked before it is decoded. Just below that, a list of a full shard has 400,000 blocks, and so could show 0.6 ms. We calculated that.
+- **Asking again** averages the noise away, as for any gap.
+
+So the gap is bounded and not closed. Docs lie in order of id, so no read can skip the hidden ones. We reasoned about three ways to close it, and built none:
+
+| Option | Why not |
+|---|---|
+| Pad each read to the most that could be hidden | About 4 ms for each ordinary query |
+| Answer only at fixed times | A caller adds visible work until the query is at an edge, and then counts how often it tips |
+| Store docs in order of reader list | A scan needs them in order of id. It would do nothing for files that were just withdrawn |

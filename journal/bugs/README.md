@@ -187,6 +187,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A search's time spelt out private code](time-spells-out-private-code.md)
 - [A search's time tells of code that was once readable](time-tells-of-withdrawn-code.md)
 - [A search's time told of a repository while it was withheld](time-tells-of-a-withheld-repository.md)
+- [A caller who published a guess could multiply the time that hidden files take](a-published-guess-multiplied-the-gap.md)
 - [A second recovery left a catalog that never started](second-recovery-never-starts.md)
 - [A second window kept its results after the token had ended](other-window-keeps-results.md)
 - [A second zstd frame had no budget](a-second-zstd-frame-had-no-budget.md)
