@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -21,6 +22,7 @@ import (
 type pushFlags struct {
 	repo               string
 	public, wait, json bool
+	refs               gitpush.Selection
 }
 
 func pushCommand() *cobra.Command {
@@ -30,17 +32,20 @@ func pushCommand() *cobra.Command {
 		Short: "Index git repositories or plain folders",
 		Long: `Send the HEAD of each git repository at or under PATH to the server. If PATH is a
 plain folder, its other files become one more repository, without hidden folders
-and what git ignores. Only what the server lacks is uploaded.
+and what git ignores. Only what the server lacks is uploaded. --branch and --tag
+add other refs, and delete those that match if the repository no longer has them.
 
 A repository under a folder is named by its path from there, and any other by the
 last two parts of its path. It starts private. A name that came from another
 source is refused, unless --repo gives it. A repository that others can read also
 needs --repo, unless PATH shares history with its indexed commit.`,
 		Example: `  spur push --repo acme/api --wait .
-  spur push --public ~/src`,
+  spur push --public ~/src
+  spur push --branch 'release/*' --tag 'v*' .`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
+	p.refs.AddFlags(cmd.Flags())
 	// It lets anyone search the code. It is off so that nothing is published by mistake. Turn it on for code that is public anyway. There is no
 	// gain to measure. See journal/sync-compares.md.
 	cmd.Flags().BoolVar(&p.public, "public", false, "let anyone read it; --public=false makes it private; other settings stay")
@@ -53,7 +58,7 @@ needs --repo, unless PATH shares history with its indexed commit.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	options := gitpush.Options{Refs: p.refs, Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	found, err := p.find(cmd.Context(), c, paths, options)
 	if err != nil {
 		return err
@@ -82,6 +87,13 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		if err == nil {
 			for _, line := range source.Omissions() {
 				notef(cmd.ErrOrStderr(), "%s", line)
+			}
+			for _, line := range result.Notices(result.Repo) {
+				notef(cmd.ErrOrStderr(), "%s\n", line)
+			}
+			if len(found.Sources) == 1 && len(result.Unmatched) > 0 {
+				notef(cmd.ErrOrStderr(), "Nothing in %q matches %s. Only a clone's own branches count, and not those of its remotes.\n",
+					source.Path, english.WordSeries(result.Unmatched, "or"))
 			}
 			err = p.print(cmd, result)
 		}
@@ -135,6 +147,18 @@ func (p *pushFlags) print(cmd *cobra.Command, result gitpush.Result) error {
 	if p.json {
 		return printJSON(cmd.OutOrStdout(), result)
 	}
+	lines := []string{describePush(result)}
+	for _, ref := range result.DeletedRefs {
+		lines = append(lines, api.LongName(result.Repo, ref)+" -: deleted")
+	}
+	for _, pushed := range result.PushedRefs {
+		lines = append(lines, describePush(pushed))
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), safeLines(strings.Join(lines, "\n")))
+	return outputError(err)
+}
+
+func describePush(result gitpush.Result) string {
 	what := fmt.Sprintf("%s, %d uploaded (%s)", english.Plural(result.Files, "file", ""), result.Uploaded, humanize.Bytes(uint64(result.Bytes)))
 	switch {
 	case result.Commit == "":
@@ -150,8 +174,7 @@ func (p *pushFlags) print(cmd *cobra.Command, result gitpush.Result) error {
 	if result.Pending {
 		what += "; public once it is searchable"
 	}
-	_, err := fmt.Fprintln(cmd.OutOrStdout(), terminal.Safe(fmt.Sprintf("%s %s: %s", result.Repo, short(result.Commit), what)))
-	return outputError(err)
+	return terminal.Safe(fmt.Sprintf("%s %s: %s", result.Repo, short(result.Commit), what))
 }
 
 // short abbreviates a commit.

@@ -56,7 +56,8 @@ func syncCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync [SOURCE...]",
 		Short: "Keep the index in step with organisations, git URLs or a folder of bare repositories",
-		Long: `Mirror the default branch of each repository, and keep it in step.
+		Long: `Mirror the default branch of each repository, and keep it in step. --branch and --tag
+add other refs, and delete those that match once the source has lost them.
 
 A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
 each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
@@ -70,7 +71,7 @@ credentials, stays as it is. A name that came from another source is refused, un
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync --github https://github.com/acme --host-token-file token
   spur sync --gitea https://git.example.com --host-token-file token --permissions
-  spur sync /srv/git
+  spur sync --branch 'release/*' --tag 'v*' /srv/git
   spur sync --webhook-listen 127.0.0.1:7080 --webhook-secret-file secret urls.txt`,
 		Args: cobra.ArbitraryArgs,
 	}
@@ -90,6 +91,7 @@ credentials, stays as it is. A name that came from another source is refused, un
 		"how often to copy them; by default at most a sixth of --permissions-ttl")
 	flags.DurationVar(&s.config.Permissions.TTL, "permissions-ttl", api.DefaultPermissionsTTL, "how long the host's users may go on reading if copying stops")
 	flags.StringVar(&s.linkProvider, "link-provider", "", "if users sign in with OIDC, the host's `ID` for that provider")
+	s.config.Refs.AddFlags(flags)
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.DurationVar(&s.config.StaleAfter, "stale-after", api.DefaultStaleAfter,
 		"call a repository stale once it hasn't been checked for this long; by default at least 3 times --every")

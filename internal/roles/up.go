@@ -27,6 +27,7 @@ type up struct {
 	settings
 	listen, tokenFile string
 	paths             []string
+	refs              gitpush.Selection
 	// socket listens at the IP address and port in address, for as long as the cluster is announced.
 	socket  *os.File
 	address string
@@ -48,6 +49,7 @@ func upCommand() *cobra.Command {
 		return unlessStopped(cmd.Context(), u.run(cmd.Context()))
 	}
 	cmd.Flags().StringVar(&u.listen, "listen", hostPort(loopback, httpPort), "`address` of the web page and the API")
+	u.refs.AddFlags(cmd.Flags())
 	u.superviseFlags.add(cmd, defaultData())
 	cmd.Flag("tls-cert-file").Hidden, cmd.Flag("tls-key-file").Hidden = true, true
 	u.settings.add(cmd.Flags())
@@ -57,6 +59,9 @@ func upCommand() *cobra.Command {
 func (u *up) run(ctx context.Context) error {
 	if u.cmd.Flags().Changed("tls-cert-file") {
 		return errors.New("spur up serves plain HTTP; for HTTPS run `spur machine`, or put a proxy in front")
+	}
+	if len(u.paths) == 0 && !u.refs.IsEmpty() {
+		return errors.New("--branch and --tag choose among the refs at each PATH, so give one")
 	}
 	if len(u.paths) > 0 {
 		if _, err := gitpush.Discover(ctx, u.paths); err != nil {

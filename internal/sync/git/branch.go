@@ -19,13 +19,13 @@ func (r Repo) Head(ctx context.Context) (string, error) {
 	return commit, err
 }
 
-// DefaultBranch returns the branch whose commit Head gives.
-func (r Repo) DefaultBranch(ctx context.Context) (Branch, error) {
-	_, branch, err := r.resolveHead(ctx)
+// DefaultBranch returns what Head does, and the branch whose commit that is.
+func (r Repo) DefaultBranch(ctx context.Context) (commit string, _ Branch, _ error) {
+	commit, branch, err := r.resolveHead(ctx)
 	if err == nil && branch.ChosenFrom == nil {
 		branch.Ref, _ = r.Run(ctx, "symbolic-ref", "HEAD") // It fails if HEAD is detached.
 	}
-	return branch, err
+	return commit, branch, err
 }
 
 // resolveHead returns a branch only if it had to choose one.

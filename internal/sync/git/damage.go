@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -20,9 +21,27 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 	if err := cmp.Or(checkPacked(filepath.Join(common, "packed-refs")), r.checkUnborn(ctx, common)); err != nil {
 		return &Error{verb: "refs", said: err.Error()}
 	}
-	branches := filepath.Join(common, "refs", "heads") + string(filepath.Separator)
-	return filepath.WalkDir(filepath.Join(common, "refs"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && strings.HasPrefix(path, branches) && !strings.HasSuffix(path, ".lock") {
+	return checkLoose(common, "heads")
+}
+
+// CheckBranchesAndTags is CheckRefs for a listing of both, whatever HEAD names.
+func (r Repo) CheckBranchesAndTags(ctx context.Context) error {
+	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
+	if err != nil {
+		return err
+	}
+	if err := checkPacked(filepath.Join(common, "packed-refs")); err != nil {
+		return &Error{verb: "refs", said: err.Error()}
+	}
+	return checkLoose(common, "heads", "tags")
+}
+
+// checkLoose lists every folder under refs, and reads the files under those that are named.
+func checkLoose(common string, folders ...string) error {
+	refs := filepath.Join(common, "refs") + string(filepath.Separator)
+	return filepath.WalkDir(refs, func(path string, entry fs.DirEntry, err error) error {
+		folder, _, _ := strings.Cut(strings.TrimPrefix(path, refs), string(filepath.Separator))
+		if err == nil && !entry.IsDir() && slices.Contains(folders, folder) && !strings.HasSuffix(path, ".lock") {
 			err = checkRef(path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -32,7 +51,7 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 	})
 }
 
-// checkRef reads a branch's own file, which git always replaces whole.
+// checkRef reads a ref's own file, which git always replaces whole.
 func checkRef(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -42,7 +61,7 @@ func checkRef(path string) error {
 	if strings.HasPrefix(target, "ref:") || (IsID(target) && strings.Trim(target, "0") != "") {
 		return nil
 	}
-	return fmt.Errorf("%s names no commit, so that branch has been lost; restore it, or remove it", path)
+	return fmt.Errorf("%s names no commit, so that ref has been lost; restore it, or remove it", path)
 }
 
 // checkPacked reads the file that holds most branches. Git searches it by halves, and trusts its order.

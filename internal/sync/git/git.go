@@ -98,6 +98,13 @@ func (r Repo) Run(ctx context.Context, args ...string) (string, error) {
 	return r.Command(ctx, args...).text()
 }
 
+// RunWithInput is Run for a command that reads its standard input.
+func (r Repo) RunWithInput(ctx context.Context, input string, args ...string) (string, error) {
+	cmd := r.Command(ctx, args...)
+	cmd.Stdin = strings.NewReader(input)
+	return cmd.text()
+}
+
 func (c *Command) text() (string, error) {
 	out, err := c.Output()
 	return strings.TrimSuffix(string(out), "\n"), c.explain(err)

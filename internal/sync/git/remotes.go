@@ -58,9 +58,7 @@ func (r Repo) CountBeyond(ctx context.Context, head string, tips Tips) (int, err
 	for _, commit := range tips.Commits {
 		excluded.WriteString("^" + commit + "\n")
 	}
-	cmd := r.Command(ctx, append(args, "--")...)
-	cmd.Stdin = strings.NewReader(excluded.String())
-	count, err := cmd.text()
+	count, err := r.RunWithInput(ctx, excluded.String(), append(args, "--")...)
 	if err != nil {
 		return 0, err
 	}

@@ -13,15 +13,38 @@ import (
 // A remote or a bare repository that has lost its default branch looks like one whose HEAD has never named a
 // branch, for which another is chosen. Only the server can tell them apart, by a note of the branch that it has.
 
-// branch returns the source's default branch. It is zero for a plain folder, and for a work tree, whose logs show a loss.
-func (s *Source) branch(ctx context.Context) (git.Branch, error) {
-	if s.Branch != nil {
-		return *s.Branch, nil
-	}
-	if local, isGit := s.tree.(gitTree); isGit && local.repo.Dir == s.Path {
+// head returns the source's commit, and its default branch, which is zero for a plain folder.
+func (s *Source) head(ctx context.Context) (commit string, branch git.Branch, err error) {
+	if local, isGit := s.tree.(gitTree); isGit && s.Branch == nil {
 		return local.repo.DefaultBranch(ctx)
 	}
-	return git.Branch{}, nil
+	if s.Branch != nil {
+		branch = *s.Branch
+	}
+	commit, err = s.tree.head(ctx)
+	return commit, branch, err
+}
+
+// isWorkTree reports a source that needs no note of its branch, since its logs show a loss.
+func (s *Source) isWorkTree() bool {
+	local, isGit := s.tree.(gitTree)
+	return isGit && local.repo.Dir != s.Path
+}
+
+// branchName is the name that the server is given for the default branch, or "" if it has none that the server would take.
+func (p *pusher) branchName() string {
+	name, isBranch := strings.CutPrefix(p.defaultBranch, api.BranchPrefix)
+	if !isBranch || api.CheckRef(p.defaultBranch) != nil {
+		return ""
+	}
+	return name
+}
+
+// needsBranchName reports a repository that has the commit under another branch's name. If it has it under none, that
+// is worth a push only beside refs. Otherwise the first pass after an upgrade would push to every repository.
+func (p *pusher) needsBranchName(repo *api.Repo) bool {
+	name := p.branchName()
+	return name != "" && name != repo.Branch && (repo.Branch != "" || !p.options.Refs.IsEmpty())
 }
 
 func noteOfBranch(ref string) string {

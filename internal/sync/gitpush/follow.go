@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -35,6 +36,7 @@ type FollowConfig struct {
 	Client *client.Client
 	// Paths are as for Discover.
 	Paths []string
+	Refs  Selection
 	// Progress takes the summary of the first pass, and its progress bar if it is a terminal.
 	Progress io.Writer
 	Log      *slog.Logger
@@ -88,6 +90,9 @@ type followed struct {
 	// pushed is the server's commit, as last known, and damaged says that it needs all its files again.
 	pushed  string
 	damaged bool
+	// refs are the selected ones that the source had at its last push. comparesRefs says that the server's are due to be checked against those.
+	refs         []git.Ref
+	comparesRefs bool
 	// isNeedless says that its last push ended with ErrNoRest.
 	isNeedless bool
 	// stoppedAt is when its repository ceased to be kept fresh, or zero if it is. whyStopped is for the admin.
@@ -116,10 +121,11 @@ func (f *follower) start(ctx context.Context) error {
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
 	changed := Found{Sources: sources}
-	changed.PushAll(ctx, f.Client, Options{}, io.Discard, func(source *Source, result Result, err error) {
+	changed.PushAll(ctx, f.Client, Options{Refs: f.Refs}, io.Discard, func(source *Source, result Result, err error) {
 		if f.record(ctx, source, result, err) && result.Changed {
 			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
 		}
+		source.refMemory.Log(f.Log, source.Name, result.RefOutcome)
 	})
 }
 
@@ -129,13 +135,14 @@ func (f *follower) first(ctx context.Context, found Found) {
 		f.known[source.Path] = &followed{source: source}
 	}
 	indexed, wanted := 0, 0
-	found.PushAll(ctx, f.Client, Options{Wait: true}, f.Progress, func(source *Source, result Result, err error) {
+	found.PushAll(ctx, f.Client, Options{Refs: f.Refs, Wait: true}, f.Progress, func(source *Source, result Result, err error) {
 		if !errors.Is(err, ErrNoRest) {
 			wanted++
 		}
 		if f.record(ctx, source, result, err) {
 			indexed++
 		}
+		source.refMemory.Log(f.Log, source.Name, RefOutcome{LeftOut: result.LeftOut})
 	})
 	if ctx.Err() != nil {
 		return
@@ -162,7 +169,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 				f.Log.Warn(line)
 			}
 		}
-		*state = followed{source: source, pushed: result.Commit, omissions: omissions}
+		*state = followed{source: source, pushed: result.Commit, refs: result.listed, omissions: omissions}
 		return true
 	}
 	isRefusedGuess := api.HasCode(err, api.CodeHasReaders)
@@ -217,6 +224,8 @@ func (f *follower) compare(ctx context.Context) {
 			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
 			if repo.Origin.Place != state.source.Origin.Place {
 				state.stoppedAt = time.Time{} // Another source has taken it over.
+			} else {
+				state.comparesRefs = !f.Refs.IsEmpty() && state.source.IsGit()
 			}
 		}
 	}
@@ -232,7 +241,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
-		} else if state.due(ctx) {
+		} else if state.due(ctx, f.Refs) {
 			changed = append(changed, state.source)
 		}
 	}
@@ -282,7 +291,7 @@ func (f *follower) whyUnreadable(dir string) error {
 	return nil
 }
 
-func (s *followed) due(ctx context.Context) bool {
+func (s *followed) due(ctx context.Context, selection Selection) bool {
 	if time.Now().Before(s.retry) {
 		return false
 	}
@@ -291,7 +300,14 @@ func (s *followed) due(ctx context.Context) bool {
 	}
 	commit, err := s.source.tree.head(ctx)
 	isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
-	return err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed
+	if err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed || s.comparesRefs {
+		return true
+	}
+	if commit == "" {
+		return false
+	}
+	refs, err := s.source.refs(ctx, selection)
+	return err != nil || !slices.Equal(refs, s.refs)
 }
 
 // readable keeps one path that can't be listed from hiding the others.

@@ -307,3 +307,28 @@ func TestASourceThatWasDeletedOrHasMovedIsNotStale(t *testing.T) {
 	look()
 	require.Empty(t, s.Repo("me/site").Sync)
 }
+
+func TestRefsAreFollowed(t *testing.T) {
+	t.Parallel()
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	commit := repo.Commit(pushtest.Files{"a": "1"})
+	repo.Git("tag", "v1")
+	now := time.Now()
+	f := &follower{now: func() time.Time { return now }, FollowConfig: FollowConfig{
+		Client: s.Client, Paths: []string{repo.Path}, Refs: Selecting(t, "", "v*"), Progress: io.Discard, Log: slog.New(slog.DiscardHandler),
+	}}
+	require.NoError(t, f.start(t.Context()))
+	require.Equal(t, map[string]string{"refs/tags/v1": commit}, s.Refs("o/r"))
+	require.Empty(t, f.changed(t.Context()))
+
+	repo.Git("tag", "-d", "v1")
+	repo.Git("tag", "v2")
+	f.look(t.Context())
+	require.Equal(t, map[string]string{"refs/tags/v2": commit}, s.Refs("o/r"))
+
+	s.Damage("o/r:refs/tags/v2")
+	now = now.Add(compareEvery)
+	f.look(t.Context())
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r:refs/tags/v2"))
+	require.Empty(t, f.changed(t.Context()))
+}

@@ -11,6 +11,8 @@
 // nor the settings of another's repository, unless the user named that. And a
 // push that only guesses at its repository never reaches readers: see whyGuess.
 //
+// Branches and tags follow the default branch: see RefFacts and RefPush.
+//
 // Memory is one file's content, and some 100 bytes for each distinct blob. A
 // plain folder's list of files is held too, and so are the paths that have attributes.
 package gitpush
@@ -27,13 +29,15 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
 	// maxAttempts allows for other pushers, and for blobs and files that go
 	// away meanwhile. Each such conflict means that someone made progress.
 	maxAttempts = 8
-	// awaitEvery is the polling interval once the server's own wait has run out.
+	// Polling for a commit to be searchable begins after firstAwait, which a small push takes, and slows to awaitEvery.
+	firstAwait = 20 * time.Millisecond
 	awaitEvery = 200 * time.Millisecond
 )
 
@@ -97,7 +101,9 @@ type Options struct {
 	Base *string
 	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its URL.
 	Vouches func(commit string) bool
-	// Wait returns only once the commit is searchable.
+	// Refs are pushed after the default branch. A caller that gives Base pushes them itself, with RefPush.
+	Refs Selection
+	// Wait returns only once the commit and the refs are searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
 	Progress func(share float64)
@@ -139,6 +145,7 @@ type Result struct {
 	Pending bool `json:"pending,omitzero"`
 	// Withheld says why Options.Public didn't apply, or is "".
 	Withheld string `json:"-"`
+	RefOutcome
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.
@@ -199,7 +206,8 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
-	result, err := p.pushLatest(ctx)
+	result, err := p.pushWithRefs(ctx)
+	result.RefOutcome = p.refs
 	if err == nil && !p.unproved {
 		err = p.recordWebURL(ctx)
 	}
@@ -207,8 +215,11 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 		result.Pending, err = p.publish(ctx)
 	}
 	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
-		err = p.await(ctx, result.Commit)
+		err = await(ctx, p.client, p.source.Name, result.Commit)
 		result.Searchable, result.Pending = err == nil, false
+	}
+	if err == nil && options.Wait && p.pushesRefs() {
+		err = AwaitRefs(ctx, p.client, result.Repo, options.Refs)
 	}
 	return result, err
 }
@@ -223,6 +234,10 @@ type pusher struct {
 	branchNote string
 	// remoteNote is what it is to leave as Notes.Remote.
 	remoteNote string
+	// defaultBranch is the whole name of the branch that the attempt pushes, or "".
+	defaultBranch string
+	// refs covers all attempts.
+	refs RefOutcome
 	// doubt is what whyGuess says of the attempt.
 	doubt string
 	// settings are those that the attempt creates the repository with, or nil.
@@ -300,13 +315,13 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
-	commit, err := p.source.tree.head(ctx)
+	commit, branch, err := p.source.head(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	branch, err := p.source.branch(ctx)
-	if err != nil {
-		return Result{}, err
+	p.defaultBranch = branch.Ref
+	if p.source.isWorkTree() {
+		branch = git.Branch{}
 	}
 	p.branchNote = noteOfBranch(branch.Ref)
 	if repo == nil {
@@ -320,8 +335,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		commit = base
 	}
 	p.unproved = false
-	isSourceless := repo.Source == "" && !IsBlank(repo)
-	if isSourceless {
+	if isSourceless(repo) {
 		switch may, err := p.mayAdopt(ctx, repo); {
 		case err != nil:
 			return Result{}, err
@@ -341,17 +355,31 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return p.leave(ctx, repo)
 	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
+	case p.disownsRefs(ctx, repo, commit):
+		return p.updateWithoutRefs(ctx, repo, commit)
+	}
+	return p.update(ctx, repo, commit)
+}
+
+// update gives a repository that is the source's the commit, which is "" for none.
+func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
+	base := repo.AcknowledgedCommit
+	switch {
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
-	case isSourceless:
+	case isSourceless(repo):
 		return p.adopt(ctx, repo, commit)
+	case commit == base && p.needsBranchName(repo):
+		return p.replace(ctx, repo, change{commit: commit, files: each(nil)})
 	case commit == base:
 		return p.leave(ctx, repo)
 	}
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, base, commit))
 }
+
+func isSourceless(repo *api.Repo) bool { return repo.Source == "" && !IsBlank(repo) }
 
 // CommitOf is the commit that a push to a repository replaces. The repository may be nil.
 func CommitOf(repo *api.Repo) string {
@@ -435,7 +463,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 	return api.PushHeader{
-		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
+		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName(),
 		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
 }
@@ -470,10 +498,13 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 	return result, err
 }
 
-// Empty takes all files out of a repository, and leaves its settings.
+// Empty takes all files and refs out of a repository, and leaves its settings.
 func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
 	if IsBlank(repo) {
 		return nil
+	}
+	if err := new(RefOutcome).deleteAll(ctx, c, repo.Name); err != nil {
+		return err
 	}
 	origin := repo.Origin
 	if origin.Place != "" {
@@ -491,13 +522,13 @@ func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) err
 const noCommit = "0000000000000000000000000000000000000000"
 
 // await returns once the commit, or one pushed after it, is searchable.
-func (p *pusher) await(ctx context.Context, commit string) error {
-	for {
-		repo, err := p.client.Repo(ctx, p.source.Name)
+func await(ctx context.Context, c *client.Client, name, commit string) error {
+	for pause := firstAwait; ; pause = min(2*pause, awaitEvery) {
+		repo, err := c.Repo(ctx, name)
 		if err != nil || repo.IndexedCommit == commit || repo.IndexedCommit == repo.AcknowledgedCommit {
 			return err
 		}
-		if !wait.Sleep(ctx, awaitEvery) {
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

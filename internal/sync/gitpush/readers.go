@@ -25,7 +25,7 @@ func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(r
 func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) string {
 	clone, isGit := p.source.tree.(gitTree)
 	switch {
-	case p.source.TakeOver, p.source.isHooks, commit == repo.AcknowledgedCommit:
+	case p.source.isNamed(), commit == repo.AcknowledgedCommit:
 		return ""
 	case p.options.Vouches != nil && p.options.Vouches(commit):
 		return ""

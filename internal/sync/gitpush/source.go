@@ -28,8 +28,9 @@ type Source struct {
 	// IsRest says that it is a plain folder of repositories, and stands for the files that lie outside them.
 	IsRest bool
 	// Branch is set for a clone, and is the remote's that it holds.
-	Branch *git.Branch
-	tree   tree
+	Branch    *git.Branch
+	tree      tree
+	refMemory RefMemory
 }
 
 // Open takes the folder at path as one repository, named after its last two parts.
@@ -79,6 +80,9 @@ func (s *Source) NameAs(name string) { s.Name, s.Aliases, s.TakeOver = name, nil
 // NameAsHook gives the source the name in a hook's settings. That was given once, where a --repo that is
 // typed is meant now. So it follows a rename, and takes over nothing: the name may since have gone to other code.
 func (s *Source) NameAsHook(name string) { s.Name, s.Aliases, s.isHooks = name, nil, true }
+
+// isNamed reports a source whose repository the user has given.
+func (s *Source) isNamed() bool { return s.TakeOver || s.isHooks }
 
 // IsGit tells a git repository from a plain folder.
 func (s *Source) IsGit() bool {

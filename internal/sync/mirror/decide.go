@@ -3,6 +3,8 @@ package mirror
 import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // facts is all that is known about one repository, and decide is a pure function of it.
@@ -28,6 +30,8 @@ type facts struct {
 	public, takeOver bool
 	// syncs are the ids of the mirror's sources.
 	syncs []string
+	// selection is --branch and --tag.
+	selection gitpush.Selection
 
 	// copiesReaders is --permissions. rights is the host's word on readers, which only revoking and granting have.
 	copiesReaders bool
@@ -45,16 +49,22 @@ type facts struct {
 	relisted *forge.Repo
 	proofs   map[proof]bool
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
-	changedFrom *api.Repo
-	changedTo   string
-	renameErr   error
-	pushed      *pushed
+	changedFrom   *api.Repo
+	changedTo     string
+	renameErr     error
+	pushed        *pushed
+	held          *heldRefs
+	hasPushedRefs bool
 }
 
 // fetched is the outcome of fetch. head is "" if the source has no branch, or can't be reached.
 type fetched struct {
-	head string
-	err  error
+	head   string
+	branch git.Branch
+	err    error
+	// refs are the selected ones, unless refsErr says why they aren't known.
+	refs    []git.Ref
+	refsErr error
 }
 
 // verdict is the outcome of tryAccess. err is why the host gave none.
@@ -67,6 +77,8 @@ type verdict struct {
 type pushed struct {
 	origin           api.Origin
 	commit, ancestor string
+	// outdatesRefs says that the push may have deleted refs that the step has listed.
+	outdatesRefs bool
 }
 
 // action is one of the types below.
@@ -76,6 +88,8 @@ type action any
 type (
 	// fetch brings the clone up to date, or reads a folder's HEAD.
 	fetch struct{}
+	// listRefs reads the server's refs.
+	listRefs struct{}
 	// tryAccess asks for a URL with no login.
 	tryAccess struct{ url string }
 	// relist asks the organisation's host what is at the target's path now.
@@ -125,6 +139,8 @@ type (
 		public bool
 		notes  api.Notes
 	}
+	// pushRefs brings the refs in step.
+	pushRefs struct{ plan gitpush.RefPlan }
 	// setReaders replaces its readers.
 	setReaders struct{ readers []string }
 	// empty removes its files, and keeps its settings.
@@ -149,8 +165,8 @@ type rule func(*facts) action
 var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
-		rememberPush, followRename, followGates, fetchSource, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, requireSameRepository, pushCommit, copyListing,
+		rememberPush, followRename, followGates, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
+		requireFetch, confirmListing, requireSameRepository, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

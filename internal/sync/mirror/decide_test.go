@@ -8,6 +8,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -97,6 +99,38 @@ func TestDecisionsForATarget(t *testing.T) {
 		"it is set aside":          {func(f *facts) { f.known.News.Fate = setAside }, remove{}},
 	} {
 		f := usualFacts(t)
+		c.given(&f)
+		_, got := decide(f, mirroring)
+		require.Equal(t, c.want, got, name)
+	}
+}
+
+func TestDecisionsForRefs(t *testing.T) {
+	newTag := git.Ref{Name: "refs/tags/v2", Commit: commitID(2)}
+	plan := gitpush.RefPlan{Delete: []string{"refs/tags/v1"}, Push: []gitpush.RefUpdate{{Ref: newTag}}}
+	inOrg := func(f *facts) { f.pushed, f.target.listed = nil, &listing{name: "acme/api"} }
+	for name, c := range map[string]struct {
+		given func(*facts)
+		want  action
+	}{
+		"one tag has replaced another":     {func(*facts) {}, pushRefs{plan}},
+		"the server is listed first":       {func(f *facts) { f.held, f.fetched, f.pushed = nil, nil, nil }, listRefs{}},
+		"the default branch goes first":    {func(f *facts) { f.pushed = nil }, push{}},
+		"the host is asked before a push":  {inOrg, relist{}},
+		"it isn't asked before a deletion": {func(f *facts) { inOrg(f); f.fetched.refs = nil }, push{}},
+		"a stranger gets no verdict":       {func(f *facts) { f.pushed, f.access[apiURL] = nil, verdict{err: errDown} }, finish{errors.Join(errDown)}},
+		"the source's listing has failed":  {func(f *facts) { f.fetched.refs, f.fetched.refsErr = nil, errDown }, finish{errDown}},
+		"the server's listing has failed":  {func(f *facts) { f.held.err = errDown }, finish{errDown}},
+		"that doesn't keep it public": {
+			func(f *facts) { f.held.err = errDown; f.needsLogin() },
+			change{origin: noted(api.Notes{Closed: someNow, Epoch: 5}), why: whyClosed},
+		},
+	} {
+		f := usualFacts(t)
+		require.NoError(t, f.selection.AddTags("*"))
+		f.held = &heldRefs{onServer: []api.Ref{{Ref: "refs/tags/v1"}}}
+		f.fetched = &fetched{head: commitID(1), refs: []git.Ref{newTag}}
+		f.pushed = &pushed{origin: apiOrigin, commit: commitID(1)}
 		c.given(&f)
 		_, got := decide(f, mirroring)
 		require.Equal(t, c.want, got, name)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 const (
@@ -58,24 +59,28 @@ func (t target) cloneWithLogin(ctx context.Context) (_ clone, err error) {
 	}}, err
 }
 
-// update makes the clone's branch the remote's default one, and returns its commit. If the remote
+// update makes the clone's branch the remote's default one, and returns its listing. If the remote
 // doesn't answer, the clone stays as it is.
-func (c clone) update(ctx context.Context) (_ git.Branch, head string, _ error) {
+func (c clone) update(ctx context.Context, selection gitpush.Selection) fetched {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return git.Branch{}, "", err
+		return fetched{err: err}
 	}
-	theirs, commit, err := c.remoteHead(ctx)
-	if err != nil {
-		return git.Branch{}, "", err
+	theirs := c.list(ctx, selection)
+	if theirs.err != nil {
+		return theirs
 	}
-	if local, err := c.Head(ctx); err == nil && local == commit {
-		return theirs, commit, nil
+	if local, err := c.Head(ctx); err == nil && local == theirs.head {
+		return theirs
 	}
-	if err := c.moveTo(ctx, refToFetch(theirs), commit); err != nil {
-		return git.Branch{}, "", err
+	if err := c.moveTo(ctx, refToFetch(theirs.branch), theirs.head); err != nil {
+		return fetched{err: err}
 	}
-	head, err = c.Head(ctx) // The remote may have moved on since it was listed.
-	return theirs, head, err
+	head, err := c.Head(ctx)
+	if err != nil || head != theirs.head {
+		// The remote has moved on since it was listed, and what proves this commit proves nothing of those refs.
+		return fetched{head: head, branch: theirs.branch, err: err, refsErr: errBehind}
+	}
+	return theirs
 }
 
 // refToFetch is HEAD wherever that names a commit, since a host may hide the branch behind it.
@@ -100,22 +105,46 @@ func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 	return c.fetch(ctx, ref, depthOf(depth))
 }
 
-// remoteHead returns the default branch and its commit, or "" if the remote has no branch.
-func (c clone) remoteHead(ctx context.Context) (_ git.Branch, commit string, err error) {
+// list asks the remote for its default branch and its selected refs, in one answer.
+func (c clone) list(ctx context.Context, selection gitpush.Selection) (found fetched) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	listing, err := c.RunRemote(ctx, "ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*")
-	if err != nil {
-		return git.Branch{}, "", err
+	args := []string{"ls-remote", "--symref", git.HighestFirst, "--", c.url, "HEAD", "refs/heads/*"}
+	if selection.HasTags() {
+		args = append(args, "refs/tags/*")
 	}
+	listing, err := c.RunRemote(ctx, args...)
+	if err != nil {
+		return fetched{err: err}
+	}
+	found.branch, found.head, found.err = c.headIn(ctx, listing)
+	if found.err != nil || selection.IsEmpty() {
+		return found
+	}
+	found.refs = c.withoutOtherTags(ctx, git.ParseListing(listing, selection.Has))
+	if local, ok := c.onThisMachine(); ok {
+		found.refsErr = local.CheckBranchesAndTags(ctx)
+	}
+	return found
+}
+
+// onThisMachine returns the remote itself, if it is a folder. Git lists no ref that it has lost, and says nothing, so only there can that be seen.
+func (c clone) onThisMachine() (git.Repo, bool) {
+	if c.folder == "" {
+		return git.Repo{}, false
+	}
+	return git.Find(c.folder)
+}
+
+// headIn returns a listing's default branch and its commit, or "" if the remote has no branch.
+func (c clone) headIn(ctx context.Context, listing string) (_ git.Branch, commit string, err error) {
 	refs := git.ParseRefs(listing)
 	if commit, ok := refs["HEAD"]; ok {
 		return git.Branch{Ref: branchOfHead(listing)}, commit, nil
 	}
 	// The patterns match the end of any name, such as refs/original/refs/heads/main.
 	maps.DeleteFunc(refs, func(name, _ string) bool { return !strings.HasPrefix(name, "refs/heads/") })
-	// Git lists no branch that it has lost, and says nothing. Only on this machine can that be seen.
-	if local, ok := git.Find(c.folder); ok && c.folder != "" {
+	if local, ok := c.onThisMachine(); ok {
 		if err := local.CheckRefs(ctx); err != nil {
 			return git.Branch{}, "", err
 		}
@@ -171,11 +200,15 @@ func (c clone) create(ctx context.Context, commit string) error {
 func depthOf(commits int) string { return "--depth=" + strconv.Itoa(commits) }
 
 func (c clone) fetch(ctx context.Context, ref string, options ...string) error {
+	return c.fetchAll(ctx, []string{"+" + ref + ":" + branch}, options...)
+}
+
+func (c clone) fetchAll(ctx context.Context, refspecs []string, options ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	// The old commit must outlive the fetch, as the base of the next push; tidy comes after that.
 	fetch := []string{"fetch", "--quiet", "--update-shallow", "--no-tags", "--no-auto-gc", "--no-recurse-submodules"}
-	_, err := c.RunRemote(ctx, slices.Concat(fetch, options, []string{"--", c.url, "+" + ref + ":" + branch})...)
+	_, err := c.RunRemote(ctx, slices.Concat(fetch, options, []string{"--", c.url}, refspecs)...)
 	return err
 }
 
@@ -211,12 +244,12 @@ func (c clone) remoteHas(ctx context.Context, commit string) (has bool, err erro
 
 // remoteAncestors returns those of the commits that are in the history of the remote's default branch.
 func (c clone) remoteAncestors(ctx context.Context, commits []string) (found []string, err error) {
-	theirs, head, err := c.remoteHead(ctx)
-	if head == "" || err != nil {
-		return nil, err
+	theirs := c.list(ctx, gitpush.Selection{})
+	if theirs.head == "" || theirs.err != nil {
+		return nil, theirs.err
 	}
-	err = c.probe(ctx, head, func(empty clone) error {
-		if err := empty.fetch(ctx, refToFetch(theirs), noTrees); err != nil {
+	err = c.probe(ctx, theirs.head, func(empty clone) error {
+		if err := empty.fetch(ctx, refToFetch(theirs.branch), noTrees); err != nil {
 			return err
 		}
 		found, err = empty.Ancestors(ctx, branch, commits)

@@ -47,6 +47,8 @@ type Config struct {
 	Data string
 	// Public makes public the repositories that are new to the server, unless their host says that they are private.
 	Public bool
+	// Refs are mirrored beside each default branch.
+	Refs gitpush.Selection
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
 	// MaxDelete is the most repositories that may leave one source at once. If more do, they all stay.

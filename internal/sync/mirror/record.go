@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
@@ -34,6 +35,9 @@ type record struct {
 
 	mu    sync.Mutex
 	state state
+
+	// refMemory isn't saved. Only the record's jobs use it, and those take turns.
+	refMemory gitpush.RefMemory
 }
 
 func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }

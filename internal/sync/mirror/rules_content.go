@@ -131,8 +131,9 @@ func confirmListing(f *facts) action {
 	// A first import would use up the host's rate limit, and has no readers yet.
 	isNew := f.repo == nil && f.known.Name == "" && !f.target.isOld
 	isUnchanged := f.repo != nil && (f.fetched.head == "" || f.fetched.head == f.repo.AcknowledgedCommit)
+	refs, _ := f.refPlan() // followRefs reports a failure.
 	switch {
-	case listed == nil || isNew || isUnchanged || f.pushed != nil:
+	case listed == nil || isNew || (isUnchanged && len(refs.Push) == 0) || f.pushed != nil:
 		return nil
 	case f.relisted == nil:
 		return relist{}

@@ -32,8 +32,8 @@ type step struct {
 	*Mirror
 	facts
 	id gitpush.Identity
-	// branch is the one that was fetched, if the target is a remote.
-	branch *git.Branch
+	// sent is the result of the default branch's push.
+	sent gitpush.Result
 	// isBehind says that the source has moved on from the commit that was pushed.
 	isBehind bool
 }
@@ -65,7 +65,7 @@ func (m *Mirror) newStep(t target) *step {
 
 func (m *Mirror) factsOf(t target) facts {
 	return facts{
-		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs,
+		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs, selection: m.config.Refs,
 		copiesReaders: m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
 	}
 }
@@ -177,6 +177,9 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 			return s.fetched.err
 		}
 		return s.lookAgain(ctx)
+	case listRefs:
+		s.held = s.listRefs(ctx)
+		return nil
 	case tryAccess:
 		access, undecided := forge.TryAccess(ctx, a.url)
 		s.noteLimit(undecided)
@@ -198,6 +201,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.patch(ctx, api.RepoPatch{Stars: &a.stars, Fork: &a.fork, Archived: &a.archived, WebURL: &a.links})
 	case push:
 		return s.push(ctx, a)
+	case pushRefs:
+		return s.pushRefs(ctx, a.plan)
 	case empty:
 		if err := gitpush.Empty(ctx, s.config.Client, s.repo, s.config.Wait); err != nil {
 			return err
@@ -224,12 +229,7 @@ func (s *step) fetch(ctx context.Context) fetched {
 	if s.target.path == "" {
 		return s.fetchRemote(ctx)
 	}
-	local, isGit := git.Find(s.target.path)
-	if !isGit {
-		return fetched{err: fmt.Errorf("%s is no longer a git repository", s.target.path)}
-	}
-	head, err := local.Head(ctx)
-	return fetched{head, err}
+	return s.target.list(ctx, s.selection)
 }
 
 func (s *step) fetchRemote(ctx context.Context) fetched {
@@ -241,15 +241,11 @@ func (s *step) fetchRemote(ctx context.Context) fetched {
 	if err != nil {
 		return fetched{err: err}
 	}
-	theirs, head, err := remote.update(ctx)
-	if err != nil && t.listed != nil {
-		err = t.listed.org.Advise(err, answerIn(err).Status)
+	found := remote.update(ctx, s.selection)
+	if found.err != nil && t.listed != nil {
+		found.err = t.listed.org.Advise(found.err, answerIn(found.err).Status)
 	}
-	if err != nil {
-		return fetched{err: err}
-	}
-	s.branch = &theirs
-	return fetched{head: head}
+	return found
 }
 
 // answerIn returns what an HTTP host said, if that is the cause of an error.
@@ -314,7 +310,7 @@ func (s *step) delete(ctx context.Context, deleteAt func(ctx context.Context, na
 		return err
 	}
 	s.config.Log.Info("deleted", "repo", s.name)
-	s.repo = nil
+	s.repo, s.held = nil, &heldRefs{}
 	return nil
 }
 
@@ -324,7 +320,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		s.config.Log.Warn("--public doesn't apply, since it can't be fetched without a login"+howToOpen, "repo", s.name)
 	}
 	result, err := s.send(ctx, a)
-	if _, isDamaged := errors.AsType[*git.Error](err); (isDamaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
+	if gitpush.IsUnreadable(err) && ctx.Err() == nil {
 		return errors.Join(err, os.RemoveAll(t.record.cloneDir()))
 	}
 	if err != nil {
@@ -336,11 +332,13 @@ func (s *step) push(ctx context.Context, a push) error {
 	if t.takeOver {
 		t.from.mayTakeOver.Store(false)
 	}
+	s.sent = result
 	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result)}
+	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
-		head, err := t.head(ctx)
-		s.isBehind = err == nil && !result.IsOf(head) // A remote that has just gone down is the next pass's business.
+		now := t.list(ctx, gitpush.Selection{})
+		s.isBehind = now.err == nil && !result.IsOf(now.head) // A remote that has just gone down is the next pass's business.
 		if t.path == "" {
 			t.clone(ctx).tidy(ctx)
 		}
@@ -348,18 +346,30 @@ func (s *step) push(ctx context.Context, a push) error {
 	return s.lookup(ctx)
 }
 
-func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
+// openLatest returns the target's folder or clone, as a source to push.
+func (s *step) openLatest() (*gitpush.Source, error) {
 	local, err := gitpush.Open(s.target.latest())
+	if err != nil {
+		return nil, err
+	}
+	if !local.IsGit() {
+		return nil, gitpush.ErrMoved // The next step's fetch says what has happened.
+	}
+	local.Identity, local.WebURL = s.id, s.target.webURL()
+	if s.target.path == "" {
+		local.Branch = &s.fetched.branch
+	}
+	return local, nil
+}
+
+func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
+	local, err := s.openLatest()
 	if err != nil {
 		return gitpush.Result{}, err
 	}
-	if !local.IsGit() {
-		return gitpush.Result{}, gitpush.ErrMoved // The next step's fetch says what has happened.
-	}
-	local.Identity, local.WebURL, local.Branch = s.id, s.target.webURL(), s.branch
 	local.Origin.Notes = a.notes
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
-		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait,
+		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
 		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {

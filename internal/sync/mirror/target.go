@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -84,14 +85,22 @@ func (t target) lastChecked() time.Time {
 // latest is where its newest commit is on this machine, once that has been fetched.
 func (t target) latest() string { return cmp.Or(t.path, t.record.cloneDir()) }
 
-// head returns the commit that the source has now.
-func (t target) head(ctx context.Context) (string, error) {
-	if t.path != "" {
-		local, _ := git.Find(t.path) // If it is no repository now, Head fails.
-		return local.Head(ctx)
+// list returns the commits that the source has now, and fetches none.
+func (t target) list(ctx context.Context, selection gitpush.Selection) (found fetched) {
+	if t.path == "" {
+		return t.clone(ctx).list(ctx, selection)
 	}
-	_, head, err := t.clone(ctx).remoteHead(ctx)
-	return head, err
+	local, isGit := git.Find(t.path)
+	if !isGit {
+		return fetched{err: fmt.Errorf("%s is no longer a git repository", t.path)}
+	}
+	if selection.IsEmpty() {
+		found.head, found.err = local.Head(ctx)
+		return found
+	}
+	found.head, found.branch, found.err = local.DefaultBranch(ctx)
+	found.refs, found.refsErr = local.Refs(ctx, selection.Has)
+	return found
 }
 
 func (t target) origin() string { return t.remote.url + t.path }

@@ -40,6 +40,8 @@ type Server struct {
 	Loses func(*http.Request) bool
 	// PushOnly has it answer as to a token that can only push.
 	PushOnly bool
+	// MaxRefFiles, if set, bounds the files of one repository's refs.
+	MaxRefFiles int
 
 	t     testing.TB
 	mu    sync.Mutex
@@ -65,6 +67,8 @@ type repo struct {
 	id         string
 	files      Files
 	attributes map[string]api.Attributes
+	// refs is by whole name. A change replaces the map, as it does files.
+	refs map[string]*repo
 }
 
 // NewServer starts a server that ends with the test.
@@ -73,6 +77,7 @@ func NewServer(t testing.TB) *Server {
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("GET /api/v1/repos", s.handle(s.list))
+	mux.Handle("GET /api/v1/refs", s.handle(s.listRefs))
 	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
 	mux.Handle("PUT /api/v1/syncs/{name}", s.handle(s.reportSync))
 	cluster := rand.Text()
@@ -101,11 +106,11 @@ func NewServer(t testing.TB) *Server {
 	return s
 }
 
-// Files returns a repository's files, or nil if there is no such repository.
+// Files returns a repository's or a ref's files, or nil if there is no such repository.
 func (s *Server) Files(name string) Files {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r := s.repos[name]; r != nil {
+	if r := s.find(name); r != nil {
 		return maps.Clone(r.files)
 	}
 	return nil
@@ -177,7 +182,8 @@ func copyRepos(repos map[string]*repo) map[string]*repo {
 func (s *Server) Damage(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.repos[name].Damaged, s.repos[name].files = true, Files{}
+	damaged := s.find(name)
+	damaged.Damaged, damaged.files = true, Files{}
 }
 
 // Unindex leaves a repository as it is before its first push is searchable.
@@ -191,7 +197,7 @@ func (s *Server) Unindex(name string) {
 func (s *Server) Attributes(name string) map[string]api.Attributes {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return maps.Clone(s.repos[name].attributes)
+	return maps.Clone(s.find(name).attributes)
 }
 
 func (s *Server) handle(serve func(*http.Request, *json.Decoder) (any, *api.Error)) http.HandlerFunc {
@@ -218,6 +224,9 @@ var (
 
 func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error) {
 	name := r.PathValue("name")
+	if parent, ref := api.SplitLongName(name); ref != "" && r.Method == http.MethodDelete {
+		return s.deleteRef(parent, ref)
+	}
 	current := s.repos[name]
 	version := strings.Trim(r.Header.Get("If-Match"), `"`)
 	if current != nil && (r.Header.Get("If-None-Match") == "*" || (version != "" && version != current.Version)) {
@@ -324,8 +333,10 @@ func (s *Server) nextVersion() string {
 func (s *Server) blobs() map[string]string {
 	all := map[string]string{}
 	for _, r := range s.repos {
-		for _, content := range r.files {
-			all[idOf(content)] = content
+		for _, holder := range slices.AppendSeq([]*repo{r}, maps.Values(r.refs)) {
+			for _, content := range holder.files {
+				all[idOf(content)] = content
+			}
 		}
 	}
 	return all
@@ -354,6 +365,9 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	if body.Decode(&header) != nil {
 		return nil, errInvalid
 	}
+	if parent, ref := api.SplitLongName(header.Repo); ref != "" {
+		return s.pushRef(s.repos[parent], ref, header, body)
+	}
 	next := *cmp.Or(s.repos[header.Repo], s.newRepo(header.Repo))
 	if header.Guess && (next.Public || len(next.Readers) > 0) {
 		return nil, &api.Error{Code: api.CodeHasReaders, Message: "has readers"}
@@ -366,12 +380,21 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 		}
 		if next.Source != "" && next.Source != origin.Place {
-			next.WebURL = ""
+			next.WebURL, next.refs = "", nil
 		}
 		next.Source, next.Origin = origin.Place, *origin
 	}
+	if refusal := s.commit(&next, header, body); refusal != nil {
+		return nil, refusal
+	}
+	s.repos[header.Repo] = &next
+	return api.PushResponse{Repo: header.Repo, Commit: header.Commit, Searchable: true}, nil
+}
+
+// commit applies a push to a copy of a repository or a ref.
+func (s *Server) commit(next *repo, header api.PushHeader, body *json.Decoder) *api.Error {
 	if header.Base != nil && *header.Base != next.AcknowledgedCommit {
-		return nil, &api.Error{Code: api.CodeBaseMismatch, Message: "wrong base"}
+		return &api.Error{Code: api.CodeBaseMismatch, Message: "wrong base"}
 	}
 	next.files, next.attributes = maps.Clone(next.files), maps.Clone(next.attributes)
 	if header.Full {
@@ -383,10 +406,10 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	for range header.Files {
 		var line api.PushLine
 		if body.Decode(&line) != nil {
-			return nil, errInvalid
+			return errInvalid
 		}
 		if refusal := apply(line, next.files, held); refusal != nil {
-			return nil, refusal
+			return refusal
 		}
 		delete(next.attributes, line.Path)
 		if line.Attributes != (api.Attributes{}) {
@@ -394,11 +417,11 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 		}
 	}
 	if _, err := body.Token(); err != io.EOF { //nolint:errorlint // Only a clean end will do.
-		return nil, errInvalid
+		return errInvalid
 	}
 	next.AcknowledgedCommit, next.IndexedCommit = header.Commit, header.Commit
-	s.repos[header.Repo] = &next
-	return api.PushResponse{Repo: header.Repo, Commit: header.Commit, Searchable: true}, nil
+	next.Branch = header.Branch
+	return nil
 }
 
 func apply(line api.PushLine, files Files, held map[string]string) *api.Error {

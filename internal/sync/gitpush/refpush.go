@@ -1,0 +1,277 @@
+package gitpush
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// RefOutcome says what a push did to a repository's branches and tags.
+type RefOutcome struct {
+	// PushedRefs go by their long names.
+	PushedRefs  []Result     `json:"refs,omitempty"`
+	DeletedRefs []string     `json:"deleted_refs,omitempty"`
+	LeftOut     []LeftOutRef `json:"left_out_refs,omitempty"`
+	// Unmatched has the flags that select nothing at the source.
+	Unmatched []string `json:"-"`
+	// listed is RefFacts.AtSource, as last pushed.
+	listed []git.Ref
+}
+
+// RefPush carries out a RefPlan, once the default branch's push has shown that the repository is the source's.
+//
+// Each ref's push names the repository's origin and the ref's old commit, so it lands only while both still hold.
+// A folder may also have the refs of forks and other projects that were fetched into it. So unless its repository was named, a ref
+// is a guess, as whyGuess has it, if it can be proved neither against the default branch nor against its own indexed commit.
+type RefPush struct {
+	Client *client.Client
+	// Source is a git repository that has every commit of the plan, and Default the result of its push.
+	Source  *Source
+	Default Result
+	Options Options
+	Memory  *RefMemory
+
+	// merged has those of the plan's commits that are known to be in the default branch's history.
+	merged []string
+}
+
+const whyGuessed = "others can read it, and they may be a fork's or another project's; if they belong there, push them once with --repo"
+
+// ListRefs returns a repository's refs on the server. One that doesn't exist has none.
+func ListRefs(ctx context.Context, c *client.Client, repo string) ([]api.Ref, error) {
+	list, err := c.Refs(ctx, repo, "")
+	if api.HasCode(err, api.CodeNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list.Refs, nil
+}
+
+// Apply pushes one ref at a time, so that an import takes no more of the server than any other push. A ref that
+// can't be read doesn't stop the others. It fails with ErrMoved if the plan is out of date. The outcome holds after an error too.
+func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _ error) {
+	outcome.LeftOut = plan.LeftOut
+	if plan.IsEmpty() {
+		return outcome, nil
+	}
+	if err := r.refuseFork(ctx); err != nil {
+		return outcome, err
+	}
+	for _, ref := range plan.Delete {
+		if err := outcome.delete(ctx, r.Client, r.Default.Repo, ref); err != nil {
+			return outcome, err
+		}
+	}
+	r.merged = r.findMerged(ctx, plan.Push)
+	var unreadable error
+	uploads := uploadWaiter{client: r.Client}
+	for i, update := range plan.Push {
+		if len(outcome.PushedRefs) == 0 {
+			uploads.await(ctx, r.Default)
+		} else {
+			uploads.await(ctx, outcome.PushedRefs[len(outcome.PushedRefs)-1])
+		}
+		// The server answers a wait sooner than polling would, and the earlier refs are mostly searchable by then.
+		isLast := i == len(plan.Push)-1
+		err := r.update(ctx, update, r.Options.Wait && isLast, &outcome)
+		if IsUnreadable(err) && ctx.Err() == nil {
+			unreadable = cmp.Or(unreadable, fmt.Errorf("%s: %w", update.Name, err))
+		} else if err != nil {
+			return outcome, fmt.Errorf("%s: %w", update.Name, err)
+		}
+		if r.Options.Progress != nil {
+			r.Options.Progress(float64(i+1) / float64(len(plan.Push)))
+		}
+	}
+	return outcome, unreadable
+}
+
+const (
+	// worthAwaiting is an upload that takes about as long to send again as to become searchable.
+	worthAwaiting = 1 << 20
+	// longestAwait is far more than shards that are up need for a usual repository.
+	longestAwait = 10 * time.Second
+)
+
+// uploadWaiter lets a large upload become searchable before the next ref is sent. Until then the server says that
+// it lacks that content, and the next ref has most of it too. A push needs no shard, so after one wait in vain there are no more.
+type uploadWaiter struct {
+	client     *client.Client
+	hasGivenUp bool
+}
+
+func (w *uploadWaiter) await(ctx context.Context, last Result) {
+	if w.hasGivenUp || last.Searchable || last.Bytes < worthAwaiting {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestAwait)
+	defer cancel()
+	w.hasGivenUp = await(ctx, w.client, last.Repo, last.Commit) != nil
+}
+
+// IsUnreadable reports a push that failed because git couldn't read the source.
+func IsUnreadable(err error) bool {
+	_, isGits := errors.AsType[*git.Error](err)
+	return isGits || errors.Is(err, ErrNoContent)
+}
+
+func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outcome *RefOutcome) error {
+	result, err := r.send(ctx, update, waits)
+	var reason string
+	switch {
+	case err == nil:
+		outcome.PushedRefs = append(outcome.PushedRefs, result)
+		return nil
+	case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged), api.HasCode(err, api.CodeNotFound), errors.Is(err, errSourceMoved):
+		return fmt.Errorf("%w: %w", ErrMoved, err)
+	case api.HasCode(err, api.CodeHasReaders):
+		reason = whyGuessed
+	case api.HasCode(err, api.CodeTooLarge), api.HasCode(err, api.CodeInvalidRequest):
+		reason = err.Error()
+	default:
+		return err
+	}
+	r.Memory.noteRefusal(update.Ref, reason)
+	outcome.LeftOut = append(outcome.LeftOut, LeftOutRef{Ref: update.Name, Reason: reason})
+	if update.Base == "" {
+		return nil
+	}
+	return outcome.delete(ctx, r.Client, r.Default.Repo, update.Name)
+}
+
+func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result Result, err error) {
+	p := pusher{client: r.Client, source: r.Source, options: Options{Wait: waits}}
+	header := api.PushHeader{
+		Repo: api.LongName(r.Default.Repo, update.Name), Base: &update.Base, Origin: &r.Default.Origin, Guess: r.isGuess(ctx, update),
+	}
+	if header.Guess && r.Options.publishes() {
+		return Result{}, p.errGuess() // The server would take it, since the repository turns public only afterwards.
+	}
+	base := update.Base
+	if update.IsDamaged {
+		base = ""
+	}
+	change := r.Source.tree.changes(ctx, base, update.Commit)
+	attributes, err := readAttributes(ctx, r.Source.tree, change)
+	if err != nil {
+		return Result{}, err
+	}
+	// Asking again mostly does. If blobs keep going away, stop relying on any.
+	for _, uploadAll := range []bool{false, false, true} {
+		p.uploadAll = uploadAll
+		result, err = p.send(ctx, header, change, attributes)
+		if !api.HasCode(err, api.CodeMissingBlobs) {
+			break
+		}
+	}
+	return result, err
+}
+
+// findMerged walks the history once for an import, where proving each old tag alone would walk most of it again.
+func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
+	// So few are mostly new work, which is near the default branch.
+	const few = 4
+	clone, isFolder := r.Source.folderClone()
+	if !isFolder || r.Source.isNamed() || len(updates) <= few {
+		return nil
+	}
+	var commits []string
+	for _, update := range updates {
+		commits = append(commits, update.Commit)
+	}
+	merged, _ := clone.Ancestors(ctx, r.Default.Commit, commits) // Without them, each is proved alone.
+	return merged
+}
+
+func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
+	clone, isFolder := r.Source.folderClone()
+	if !isFolder || r.Source.isNamed() {
+		return false
+	}
+	proves := func(indexed string) bool {
+		repo := &api.Repo{Origin: r.Default.Origin, AcknowledgedCommit: indexed}
+		isMerged := indexed == r.Default.Commit && slices.Contains(r.merged, update.Commit)
+		return (isMerged || clone.SharesHistory(ctx, update.Commit, indexed)) && r.Source.WhyFork(ctx, repo, update.Commit) == ""
+	}
+	return !proves(update.Base) && !proves(r.Default.Commit)
+}
+
+// refuseFork is for a fork at the very commit that is indexed, whose default branch has passed with nothing
+// to push. The server can refuse its pushes as guesses, but not its deletions.
+func (r RefPush) refuseFork(ctx context.Context) error {
+	p := pusher{client: r.Client, source: r.Source}
+	if r.Default.Origin.Place == "" {
+		return p.errNotAdopted(&api.Repo{Name: r.Default.Repo})
+	}
+	if r.Source.isNamed() {
+		return nil
+	}
+	p.doubt = r.Source.WhyFork(ctx, &api.Repo{Origin: r.Default.Origin}, "")
+	if p.doubt == "" {
+		return nil
+	}
+	repo, err := r.Client.Repo(ctx, r.Default.Repo)
+	if err != nil {
+		return err
+	}
+	hasReaders, err := p.mayHaveReaders(ctx, repo)
+	if hasReaders || repo.Public {
+		return p.errGuess()
+	}
+	return err
+}
+
+func (o *RefOutcome) delete(ctx context.Context, c *client.Client, repo, ref string) error {
+	if err := c.DeleteRepo(ctx, api.LongName(repo, ref)); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return fmt.Errorf("deleting %s: %w", ref, markUnanswered(err))
+	}
+	o.DeletedRefs = append(o.DeletedRefs, ref)
+	return nil
+}
+
+// deleteAll is for a repository that is emptied or gets other code. It includes the refs that no one has selected now.
+func (o *RefOutcome) deleteAll(ctx context.Context, c *client.Client, repo string) error {
+	refs, err := ListRefs(ctx, c, repo)
+	if err != nil {
+		return err
+	}
+	for _, ref := range refs {
+		if err := o.delete(ctx, c, repo, ref.Ref); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AwaitRefs returns once each selected ref has been seen with its commit of now, or a later one, searchable.
+func AwaitRefs(ctx context.Context, c *client.Client, repo string, selection Selection) error {
+	first, err := ListRefs(ctx, c, repo)
+	awaited := map[string]string{}
+	for _, ref := range first {
+		if selection.Has(ref.Ref) && ref.IndexedCommit != ref.AcknowledgedCommit {
+			awaited[ref.Ref] = ref.AcknowledgedCommit
+		}
+	}
+	isBehind := func(ref api.Ref) bool {
+		commit, isAwaited := awaited[ref.Ref]
+		return isAwaited && ref.IndexedCommit != commit && ref.IndexedCommit != ref.AcknowledgedCommit
+	}
+	refs := first
+	for err == nil && slices.ContainsFunc(refs, isBehind) {
+		if !wait.Sleep(ctx, awaitEvery) {
+			return ctx.Err()
+		}
+		refs, err = ListRefs(ctx, c, repo)
+	}
+	return err
+}

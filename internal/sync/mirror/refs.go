@@ -1,0 +1,143 @@
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// keptPrefix is where a clone keeps the remote's refs. Each goes by the hash of its name, so that fix and fix/a
+// can't clash, nor Fix and fix on a disk that ignores case.
+const keptPrefix = "refs/kept/"
+
+func keptName(ref string) string { return fmt.Sprintf("%s%x", keptPrefix, sha256.Sum256([]byte(ref))) }
+
+func (s *step) listRefs(ctx context.Context) *heldRefs {
+	held := &heldRefs{refused: s.target.record.refMemory.Refused()}
+	if s.repo != nil {
+		held.onServer, held.err = gitpush.ListRefs(ctx, s.config.Client, s.repo.Name)
+	}
+	return held
+}
+
+func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
+	s.hasPushedRefs = true
+	outcome, err := s.applyRefs(ctx, plan)
+	s.target.record.refMemory.Log(s.config.Log, s.name, outcome)
+	if !plan.IsEmpty() && ctx.Err() == nil {
+		err = s.reviewRefs(ctx, err)
+	}
+	if err == nil && s.config.Wait {
+		return gitpush.AwaitRefs(ctx, s.config.Client, s.name, s.selection)
+	}
+	return err
+}
+
+func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (_ gitpush.RefOutcome, err error) {
+	nothing := gitpush.RefOutcome{LeftOut: plan.LeftOut}
+	if plan.IsEmpty() {
+		return nothing, nil
+	}
+	if s.target.path == "" {
+		plan.Push, err = s.target.clone(ctx).fetchRefs(ctx, plan.Push)
+		if err != nil {
+			return nothing, err
+		}
+	}
+	local, err := s.openLatest()
+	if err != nil {
+		return nothing, err
+	}
+	return gitpush.RefPush{
+		Client: s.config.Client, Source: local, Default: s.sent, Memory: &s.target.record.refMemory,
+		Options: gitpush.Options{Wait: s.config.Wait},
+	}.Apply(ctx, plan)
+}
+
+// reviewRefs lists the source again after a change, and returns what is left of that change's failure.
+// A ref that has moved or gone since the first listing explains a failed fetch, and needs another step.
+func (s *step) reviewRefs(ctx context.Context, failure error) error {
+	if s.noteLimit(failure) || (failure != nil && !gitpush.IsUnreadable(failure)) {
+		return failure
+	}
+	now := s.target.list(ctx, s.selection)
+	switch {
+	case now.err != nil || now.refsErr != nil:
+		return failure // A source that has just gone down is the next pass's business.
+	case !slices.Equal(now.refs, s.fetched.refs):
+		return errBehind
+	case failure != nil:
+		// Starting afresh mends a clone that is damaged, or locked by a git that was killed.
+		return errors.Join(failure, os.RemoveAll(s.target.record.cloneDir()))
+	case s.target.path == "":
+		return s.target.clone(ctx).keepOnly(ctx, now.refs)
+	}
+	return nil
+}
+
+// fetchRefs returns those of the updates whose commit the clone then has. The others have moved since they were listed, or are tags of something else.
+func (c clone) fetchRefs(ctx context.Context, updates []gitpush.RefUpdate) (ready []gitpush.RefUpdate, _ error) {
+	if len(updates) == 0 {
+		return nil, nil
+	}
+	var refs []git.Ref
+	var refspecs []string
+	for _, update := range updates {
+		refs = append(refs, update.Ref)
+		refspecs = append(refspecs, "+"+update.Name+":"+keptName(update.Name))
+	}
+	if err := c.fetchAll(ctx, refspecs, depthOf(1)); err != nil {
+		return nil, err
+	}
+	objects, err := c.ObjectsOf(ctx, refs)
+	for i, object := range objects {
+		if object.IsCommit {
+			ready = append(ready, updates[i])
+		}
+	}
+	return ready, err
+}
+
+// withoutOtherTags drops the tags that an earlier fetch has shown to be of a tree or a blob. A listing doesn't tell.
+func (c clone) withoutOtherTags(ctx context.Context, refs []git.Ref) (kept []git.Ref) {
+	objects, err := c.ObjectsOf(ctx, refs)
+	if err != nil {
+		return refs // There is no clone yet, or the next fetch finds what is wrong with it.
+	}
+	for i, object := range objects {
+		if object.ID == "" || object.IsCommit {
+			kept = append(kept, refs[i])
+		}
+	}
+	return kept
+}
+
+// keepOnly lets go of the commits of all other refs. Those of these are the bases of their next pushes.
+func (c clone) keepOnly(ctx context.Context, refs []git.Ref) error {
+	isListed := map[string]bool{}
+	for _, ref := range refs {
+		isListed[keptName(ref.Name)] = true
+	}
+	kept, err := c.Run(ctx, "for-each-ref", "--format=%(refname)", keptPrefix)
+	if err != nil {
+		return err
+	}
+	var deletions strings.Builder
+	for name := range strings.FieldsSeq(kept) {
+		if !isListed[name] {
+			deletions.WriteString("delete " + name + "\n")
+		}
+	}
+	if _, err := c.RunWithInput(ctx, deletions.String(), "update-ref", "--stdin"); err != nil {
+		return errors.Join(err, os.RemoveAll(c.Dir))
+	}
+	c.tidy(ctx)
+	return nil
+}

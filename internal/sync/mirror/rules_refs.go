@@ -1,0 +1,55 @@
+package mirror
+
+import (
+	"cmp"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// A source's refs are listed in the same answer as its default branch, and only the commits of that listing are pushed, whenever
+// they are fetched. So what the rules between the fetch and the push find out, of the source's visibility and identity, covers the refs too.
+
+// heldRefs is the outcome of listRefs.
+type heldRefs struct {
+	onServer []api.Ref
+	refused  map[git.Ref]string
+	err      error
+}
+
+// readServersRefs comes before the fetch, so that a ref which a hook pushes meanwhile is neither deleted nor put back.
+func readServersRefs(f *facts) action {
+	if f.held == nil && !f.selection.IsEmpty() {
+		return listRefs{}
+	}
+	return nil
+}
+
+// refPlan is empty if either listing has failed.
+func (f *facts) refPlan() (gitpush.RefPlan, error) {
+	if f.selection.IsEmpty() || f.fetched.head == "" {
+		return gitpush.RefPlan{}, nil
+	}
+	if err := cmp.Or(f.held.err, f.fetched.refsErr); err != nil {
+		return gitpush.RefPlan{}, err
+	}
+	return gitpush.RefFacts{
+		Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused, AtSource: f.fetched.refs, Default: f.fetched.branch.Ref,
+	}.Plan(), nil
+}
+
+// followRefs is the last rule, so no trouble with refs holds back the default branch or a setting.
+func followRefs(f *facts) action {
+	if f.selection.IsEmpty() || f.hasPushedRefs {
+		return nil
+	}
+	if f.pushed.outdatesRefs {
+		return finish{errBehind}
+	}
+	plan, err := f.refPlan()
+	if err != nil {
+		return finish{err}
+	}
+	return pushRefs{plan}
+}
