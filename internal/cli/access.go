@@ -30,11 +30,11 @@ func repoCommand() *cobra.Command {
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			return c.PatchRepo(cmd.Context(), args[0], api.RepoPatch{Name: &args[1]})
 		})
-	remove := calling(&cobra.Command{Use: "delete OWNER/NAME", Short: "Delete a repository's files and settings from the index", Args: cobra.ExactArgs(1)},
+	remove := calling(&cobra.Command{Use: "delete OWNER/NAME[:REF]", Short: "Delete a repository with its settings, or one of its refs", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			return c.DeleteRepo(cmd.Context(), args[0])
 		})
-	return parent("repo", "List and change repositories", repoListCommand(), repoShowCommand(), repoCreateCommand(), repoSetCommand(), rename, remove)
+	return parent("repo", "List and change repositories", repoListCommand(), repoShowCommand(), repoRefsCommand(), repoCreateCommand(), repoSetCommand(), rename, remove)
 }
 
 func repoListCommand() *cobra.Command {
@@ -105,6 +105,9 @@ func repoShowCommand() *cobra.Command {
 		table.row("archived", repo.Archived)
 		if repo.WebURL != "" {
 			table.row("links", repo.WebURL)
+		}
+		if repo.Branch != "" {
+			table.row("branch", repo.Branch)
 		}
 		table.row("indexed", short(repo.IndexedCommit)+", "+indexing(*repo))
 		return table.flush()

@@ -29,7 +29,7 @@ func countCommand() *cobra.Command {
 	var f countFlags
 	cmd := &cobra.Command{
 		Use:   "count QUERY...",
-		Short: "Count the files or lines that match, in all or by repository, owner or language",
+		Short: "Count the files or lines that match, in all or by repository, owner, language or ref",
 		Long: `Count the matching files that you may read. Each copy of a file counts.
 
 If the exact number would take too long, it prints an estimate: about N (LOW to HIGH).
@@ -38,13 +38,14 @@ The true number lies between those 99 times in 100. The exit status is that of s
 With --lines, count the matching lines too. That is always exact, and takes as long as an export.`,
 		Example: `  spur count 'ioutil.ReadAll lang:go'
   spur count --by repo -w log4j
+  spur count --by ref 'log4j-core repo:acme/api ref:v*'
   spur count --lines --by repo -w ioutil.ReadAll`,
 	}
 	takeQuery(cmd)
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	f.register(flags)
-	flags.StringVar(&f.request.By, "by", "", "count each `GROUP` too: repo, org or language")
+	flags.StringVar(&f.request.By, "by", "", "count each `GROUP` too: repo, org, language or ref")
 	// It counts lines as well as files. It is off because each file must then be read to its end, and not only to its first match; that cost
 	// wasn't measured. Turn it on to size a change of code. See journal/counts.md.
 	flags.BoolVar(&f.lines, "lines", false, "count matching lines, and then their files")
@@ -53,7 +54,7 @@ With --lines, count the matching lines too. That is always exact, and takes as l
 	// Off, since people read text. Turn it on for a script.
 	flags.BoolVar(&f.json, "json", false, "print the API's answer")
 	cmd.MarkFlagsMutuallyExclusive("lines", "timeout")
-	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage}
+	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage, api.ByRef}
 	_ = cmd.RegisterFlagCompletionFunc("by", cobra.FixedCompletions(groups, cobra.ShellCompDirectiveNoFileComp))
 	return calling(cmd, f.run)
 }
@@ -114,6 +115,9 @@ func (f *countFlags) countLines(cmd *cobra.Command, c *client.Client) error {
 	}
 	done, err := c.Export(cmd.Context(), f.request.Query, count.Add)
 	if err != nil {
+		return err
+	}
+	if err := count.AddRefsWithoutMatch(cmd.Context(), c, f.request.Query, done); err != nil {
 		return err
 	}
 	groups, covered := count.Largest(f.request.Limit, done)

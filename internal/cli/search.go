@@ -82,6 +82,7 @@ func searchCommand() *cobra.Command {
   word  "two words"  /regex/       a literal or a Go regex, in the content or the path
   a b   a OR b   NOT a   ( )       combined on whole files
   repo:owner/name  org:owner  lang:go  path:*.go  content:word  -is:vendored  case:yes
+  ref:v1.2  ref:release/*          branches and tags, in place of default branches
 
 A qualified name or a message with values in it also gets the results of the query
 that finds its source, under a heading. They don't count toward the exit status.

@@ -62,10 +62,15 @@ func traits(repo api.Repo) (traits []string) {
 type listFolderInput struct {
 	Repo string `json:"repo" jsonschema:"the repository's whole name"`
 	Path string `json:"path,omitempty" jsonschema:"the folder's path; default the top folder"`
+	Ref  string `json:"ref,omitempty" jsonschema:"an indexed branch or tag; default the one that repo names after a colon, or else the default branch"`
 }
 
 func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFolderInput) (*mcp.CallToolResult, any, error) {
-	tree, err := openPath(in.Path, func(name string) (*api.Tree, error) { return t.client.Tree(ctx, in.Repo, name, "") })
+	repo, err := t.nameAt(ctx, in.Repo, in.Ref, "")
+	if err != nil {
+		return failure(err)
+	}
+	tree, err := openPath(in.Path, func(name string) (*api.Tree, error) { return t.client.Tree(ctx, repo, name, "") })
 	if err != nil {
 		return failure(err)
 	}

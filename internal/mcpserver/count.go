@@ -13,18 +13,21 @@ import (
 	"github.com/spur-search/spur/internal/present"
 )
 
-const countDescription = `Count the files that match a query of search, in all or by repository, owner or language. Each copy of a file counts. ` +
+const countDescription = `Count the files that match a query of search, in all or by repository, owner, language or ref. Each copy of a file counts. ` +
+	`By ref, it also lists the selected branches and tags that have no match, so with ref:v* it tells which releases have some code. ` +
 	`A number that would take too long is estimated, as "about N (LOW to HIGH)". With lines, it counts matching lines too.`
 
 const (
 	defaultGroups = 30
-	maxGroups     = 1000
+	// defaultRefs holds all of one repository's, since those with no match come last and are half of the answer.
+	defaultRefs = 300
+	maxGroups   = 1000
 )
 
 type countInput struct {
 	Query      string `json:"query" jsonschema:"the query"`
-	By         string `json:"by,omitempty" jsonschema:"repo, org or language; default the total alone"`
-	Limit      int    `json:"limit,omitempty" jsonschema:"how many groups to list, largest first; default 30, at most 1000"`
+	By         string `json:"by,omitempty" jsonschema:"repo, org, language or ref; default the total alone"`
+	Limit      int    `json:"limit,omitempty" jsonschema:"how many groups to list, largest first; default 30, or by ref 300; at most 1000"`
 	Lines      bool   `json:"lines,omitempty" jsonschema:"count matching lines too; slower, and not by language"`
 	WholeWords bool   `json:"whole_words,omitempty" jsonschema:"match literals and regexes only as whole words"`
 }
@@ -33,6 +36,9 @@ func (t tools) count(ctx context.Context, _ *mcp.CallToolRequest, in countInput)
 	query, err := queryOf(in.Query, in.WholeWords)
 	if err != nil {
 		return failure(err)
+	}
+	if in.By == api.ByRef {
+		in.Limit = cmp.Or(in.Limit, defaultRefs)
 	}
 	request := api.CountRequest{Query: query, By: in.By, Limit: min(cmp.Or(in.Limit, defaultGroups), maxGroups), TimeoutMS: timeoutMS}
 	if in.Lines {
@@ -64,6 +70,9 @@ func (t tools) countLines(ctx context.Context, request api.CountRequest) (*mcp.C
 	}
 	if done.Cursor != "" {
 		done.Hint = "The true numbers are larger. Narrow the query, or count files alone."
+	}
+	if err := count.AddRefsWithoutMatch(ctx, t.client, request.Query, done); err != nil {
+		return failure(err)
 	}
 	tallies, covered := count.Largest(request.Limit, done)
 	var groups []string

@@ -26,6 +26,7 @@ const (
 type readInput struct {
 	Repo      string `json:"repo" jsonschema:"the repository's whole name, as search gives it after repo=; it may have more than two parts"`
 	Path      string `json:"path" jsonschema:"the file's path in the repository"`
+	Ref       string `json:"ref,omitempty" jsonschema:"an indexed branch or tag; default the one that repo names after a colon, or else the default branch"`
 	StartLine int    `json:"start_line,omitempty" jsonschema:"the first line to return, counting from 1; default 1"`
 	EndLine   int    `json:"end_line,omitempty" jsonschema:"the last line to return; default 499 after start_line"`
 	Snapshot  string `json:"snapshot,omitempty" jsonschema:"from a search in the last 5 minutes, to read the file as that search saw it; default the newest"`
@@ -39,8 +40,12 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	}
 	// No answer holds more lines than bytes. One line more than is shown tells whether the file goes on.
 	last = first + min(last-first, maxAnswer)
+	repo, err := t.nameAt(ctx, in.Repo, in.Ref, in.Snapshot)
+	if err != nil {
+		return failure(err)
+	}
 	file, err := openPath(in.Path, func(name string) (io.ReadCloser, error) {
-		return t.client.FileLines(ctx, in.Repo, name, in.Snapshot, api.FileRange{StartLine: first, EndLine: last + 1})
+		return t.client.FileLines(ctx, repo, name, in.Snapshot, api.FileRange{StartLine: first, EndLine: last + 1})
 	})
 	if err != nil {
 		return failure(err)

@@ -19,6 +19,7 @@ word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or th
 a b   a OR b   NOT a   ( )   combined on whole files
 symbol:Name  symbol:/regex/   where a function, type, class or constant is defined; symbol:Type.name for a member
 repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
+ref:v1.2  ref:release/*  ref:*   indexed branches and tags; without it, only default branches are searched
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 

@@ -2,11 +2,13 @@ package present
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 )
 
 // LineCount adds up an export's matching lines. Each copy of a file counts, as it does in a count of files.
@@ -23,10 +25,10 @@ type LineTally struct {
 	Files int    `json:"files"`
 }
 
-// NewLineCount returns a count that is grouped by api.ByRepo or api.ByOrg, or with "" not at all.
+// NewLineCount returns a count that is grouped by api.ByRepo, api.ByOrg or api.ByRef, or with "" not at all.
 func NewLineCount(by string) (*LineCount, error) {
-	if by != "" && by != api.ByRepo && by != api.ByOrg {
-		return nil, api.Errorf(api.CodeInvalidRequest, "For one language, put lang: in the query.", "lines are counted by repo or org, and not by %.40q", by)
+	if by != "" && by != api.ByRepo && by != api.ByOrg && by != api.ByRef {
+		return nil, api.Errorf(api.CodeInvalidRequest, "For one language, put lang: in the query.", "lines are counted by repo, org or ref, and not by %.40q", by)
 	}
 	return &LineCount{by: by, groups: map[string]LineTally{}}, nil
 }
@@ -39,11 +41,32 @@ func (c *LineCount) Add(file *api.ExportFile) error {
 		return nil
 	}
 	name := file.Repo
-	if c.by == api.ByOrg {
+	switch c.by {
+	case api.ByRepo:
+		name, _ = api.SplitLongName(name)
+	case api.ByOrg:
 		name, _, _ = strings.Cut(strings.ToLower(name), "/")
 	}
 	before := c.groups[name]
 	c.groups[name] = LineTally{Name: name, Lines: before.Lines + len(file.Lines), Files: before.Files + 1}
+	return nil
+}
+
+// AddRefsWithoutMatch completes a count by ref, once its export is done. Only a count of files names the refs that have none.
+// After an export with a gap, they aren't known to have none.
+func (c *LineCount) AddRefsWithoutMatch(ctx context.Context, spur *client.Client, query string, done *api.ExportDone) error {
+	if c.by != api.ByRef || OfExport(done).Without(api.ReasonOversizedFiles, api.ReasonDamaged).HasGap() {
+		return nil
+	}
+	counted, err := spur.Count(ctx, api.CountRequest{Query: query, By: api.ByRef, Snapshot: done.Snapshot, Limit: api.MaxGroups, TimeoutMS: api.MaxTimeoutMS})
+	if err != nil {
+		return err
+	}
+	for _, group := range counted.Groups {
+		if _, hasMatch := c.groups[group.Name]; !hasMatch {
+			c.groups[group.Name] = LineTally{Name: group.Name}
+		}
+	}
 	return nil
 }
 
