@@ -98,6 +98,11 @@ declare namespace API {
     cursor: string;
   }
 
+  interface RefList {
+    branch?: string;
+    refs: { name: string; ref: string }[];
+  }
+
   interface ExportFile extends Location {
     lines: Line[];
     more_lines?: boolean;

@@ -11,9 +11,10 @@ import (
 
 // editedQuery is a query, and what the page's controls need to know of it.
 type editedQuery struct {
-	Query     string   `json:"query"`
-	Filters   []string `json:"filters"`
-	ExactCase bool     `json:"exact_case"`
+	Query       string   `json:"query"`
+	Filters     []string `json:"filters"`
+	ExactCase   bool     `json:"exact_case"`
+	SelectsRefs bool     `json:"selects_refs"`
 	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
 	Facets map[string]*facet `json:"facets"`
 	// Error says why the edit wasn't made.
@@ -52,7 +53,11 @@ func describe(text string, draft *query.Draft) editedQuery {
 	for _, chosen := range facets {
 		chosen.Wider = widen(text, chosen)
 	}
-	return editedQuery{Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), Facets: facets}
+	parsed, err := query.Parse(text)
+	return editedQuery{
+		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), Facets: facets,
+		SelectsRefs: err == nil && parsed.HasRefs(),
+	}
 }
 
 // apply makes the one edit that params names, if any.

@@ -4,8 +4,10 @@ import { count, h, hostLink } from "./dom.js";
 import { chosen, fileLines } from "./lines.js";
 import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
 import { notice, refusalNotice } from "./notices.js";
+import { refPicker } from "./picker.js";
 import { measureBars } from "./position.js";
 import { qualifier } from "./query.js";
+import { parentOf, scopeOf, shortRef, splitName } from "./refs.js";
 
 /** @typedef {import("./links.js").Place} Place */
 
@@ -26,17 +28,27 @@ async function read(endpoint, place, signal) {
 const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) ? commit.slice(0, 8) : commit);
 
 /**
- * The breadcrumbs and the commit. The bar stays in sight, and so does a notice in it.
+ * A repository's name in a title, with its ref.
  * @param {Place} place
+ */
+function titleOf({ repo }, path = "") {
+  const { parent, ref } = splitName(repo);
+  return ref ? `${parent}${path} at ${shortRef(ref)}` : parent + path;
+}
+
+/**
+ * The ref, the breadcrumbs and the commit. The bar stays in sight, and so does a notice in it.
+ * @param {Place} place
+ * @param {(place: Place) => string} urlOf that of this kind of view
  * @param {(HTMLElement | undefined)[]} controls
  * @param {(HTMLElement | false)[]} warnings
  */
-function heading(place, controls = [], ...warnings) {
+function heading(place, urlOf, controls = [], ...warnings) {
   const parts = place.bytes ? place.bytes.split("/") : [];
-  const crumbs = [place.repo, ...parts.map(readable)].flatMap((name, i) =>
+  const crumbs = [parentOf(place.repo), ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
   const commit = !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit));
-  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, commit, ...warnings);
+  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), refPicker(place, urlOf), ...controls, commit, ...warnings);
 }
 
 /**
@@ -53,7 +65,11 @@ function newerNotice(asked, place, ...consequence) {
 /** @type {import("./main.js").View} */
 export async function treeView({ params, signal }) {
   const asked = parsePlace(params);
-  const { body, snapshot } = await read("tree", asked, signal);
+  const title = titleOf(asked, `/${readable(asked.bytes)}`);
+  const answer = await read("tree", asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  // Another ref may have the folder, so the way to those stays.
+  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(asked, treeURL), refusalNotice(answer.error)), failed: true };
+  const { body, snapshot } = answer;
   /** @type {API.Tree} */
   const tree = JSON.parse(body);
   const place = { ...asked, snapshot, commit: tree.commit };
@@ -61,18 +77,18 @@ export async function treeView({ params, signal }) {
     const child = { ...place, bytes: (place.bytes && `${place.bytes}/`) + toBytes(name, name_base64) };
     return h("li", {}, h("a", { class: `stop ${type}`, href: type === "folder" ? treeURL(child) : fileURL(child) }, name));
   });
-  const everything = [qualifier("repo", place.repo), place.bytes && qualifier("path", `${readable(place.bytes)}/`)].join(" ").trim();
-  const content = h("div", { class: "browse" }, heading(place, [], newerNotice(asked, place, ".")),
+  const everything = [scopeOf(place.repo), place.bytes && qualifier("path", `${readable(place.bytes)}/`)].join(" ").trim();
+  const content = h("div", { class: "browse" }, heading(place, treeURL, [], newerNotice(asked, place, ".")),
     tree.truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
     rows.length > 0 ? h("ul", { class: "card tree" }, ...rows) : h("p", { class: "empty" }, "There are no files here."));
-  return { title: `${place.repo}/${readable(place.bytes)}`, content, repo: place.repo };
+  return { title, content, repo: place.repo };
 }
 
 /** @type {import("./main.js").View} */
 export async function fileView({ params, signal, position }) {
   const asked = parsePlace(params);
   const name = readable(asked.bytes).replace(/^.*\//s, "");
-  const title = `${name} · ${asked.repo}`;
+  const title = `${name} · ${titleOf(asked)}`;
   const answer = await read("file", asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
   // The refusal of a file that can't be shown, such as a binary one, still says where it is.
   const headers = "error" in answer ? answer.error instanceof Refusal && answer.error.headers : answer.headers;
@@ -81,10 +97,10 @@ export async function fileView({ params, signal, position }) {
   const snapshot = "error" in answer ? asked.snapshot : answer.snapshot;
   const place = { ...asked, snapshot, commit: decodeURIComponent(header("Spur-Commit")), blob: shortBlob(header("Spur-Blob")) };
   const onHost = hostLink(hostURL(pattern, place, 0));
-  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, [onHost]), refusalNotice(answer.error)), failed: true };
+  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, fileURL, [onHost]), refusalNotice(answer.error)), failed: true };
   if (answer.body === "") {
     const nothing = notice("info", "This is an empty file or a symbolic link", "Spur finds a link by its path, and doesn't keep what it points to.");
-    return { title, repo: place.repo, content: h("div", { class: "browse" }, heading(place, [onHost], newerNotice(asked, place, ".")), nothing) };
+    return { title, repo: place.repo, content: h("div", { class: "browse" }, heading(place, fileURL, [onHost], newerNotice(asked, place, ".")), nothing) };
   }
 
   const lines = answer.body.split("\n");
@@ -105,7 +121,7 @@ export async function fileView({ params, signal, position }) {
       measureBars();
     },
   });
-  const content = h("div", { class: "browse" }, heading(place, [chooser, onHost], warning, pastTheEnd),
+  const content = h("div", { class: "browse" }, heading(place, fileURL, [chooser, onHost], warning, pastTheEnd),
     h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
       header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
       h("a", { href: rawURL, target: "_blank" }, "Raw")), element));

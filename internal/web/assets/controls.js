@@ -3,6 +3,7 @@ import { byId } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
 import { step } from "./position.js";
 import { editQuery, qualifier } from "./query.js";
+import { parentOf, scopeOf } from "./refs.js";
 
 export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 
@@ -12,16 +13,21 @@ export function setQuery(query) {
   showCase();
 }
 
+// What scopeTo last wrote. While the box holds just that, it follows the ref in view too.
+let offered = "";
+
 /**
- * Offers a search of the repository in view, unless the box holds a query that may find something in it.
+ * Offers a search of the repository or ref in view, unless the box holds a query that may find something in it.
  * @param {string} repo
  */
 export function scopeTo(repo) {
-  const scope = qualifier("repo", repo);
+  const scope = qualifier("repo", parentOf(repo));
   const words = queryBox.value.toLowerCase().split(/[\s()]+/).filter(Boolean);
   const scopes = words.filter((word) => word.startsWith("repo:"));
   const elsewhere = scopes.length > 0 && !scopes.includes(scope.toLowerCase());
-  if (words.length === 0 || elsewhere) setQuery(`${scope} `);
+  if (words.length > 0 && !elsewhere && queryBox.value !== offered) return;
+  offered = `${scopeOf(repo)} `;
+  setQuery(offered);
 }
 
 /**
@@ -73,6 +79,7 @@ function onKey(event) {
   else if (event.key === "k") step(-1);
   else if (event.key === "f") focusFilters();
   else if (event.key === "l") select(document.querySelector("#lines"));
+  else if (event.key === "w") document.getElementById("refs")?.showPopover();
   else return;
   event.preventDefault();
 }

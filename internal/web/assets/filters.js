@@ -3,6 +3,7 @@ import { dialects } from "./dialects.js";
 import { count, fill, h } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
 import { escapeRegex, qualifier } from "./query.js";
+import { compareRefs, parentOf, refFilter, refLabel, refOf } from "./refs.js";
 import { tallyText } from "./totals.js";
 
 const maxChoices = 6;
@@ -10,26 +11,27 @@ const maxChoices = 6;
 /** @type {{title: string, name: string, example: string, values: (result: API.Result, active: string[]) => string[]}[]} */
 const facets = [
   { title: "Language", name: "lang", example: "Another language", values: ({ language }) => [language] },
-  { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => repo) },
+  { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => parentOf(repo)) },
   { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }, active) => locations.map(({ path }) => nextFolder(path, active)) },
 ];
 
 const exclusions = [["vendored", "Vendored files"], ["generated", "Generated files"], ["fork", "Forks"], ["archived", "Archived repositories"]];
 
 /**
- * A file has one language and one repository, so a second of those means either.
+ * A file has one language, one repository and one ref, so a second of those means either.
  * @param {string} query
  * @param {string} filter
  */
-const filterURL = (query, filter) => searchURL(query, /^(lang|repo):/.test(filter) ? { allow: filter } : { require: filter });
+const filterURL = (query, filter) => searchURL(query, /^(lang|repo|ref):/.test(filter) ? { allow: filter } : { require: filter });
 
 /**
  * @param {string} query
  * @param {string[]} active the filters that it has
  * @param {import("./query.js").Facets} narrowed
+ * @param {boolean} selectsRefs then their counts come first
  * @param {HTMLElement | false} otherRepos a control that lists more repositories
  */
-export function filterPanel(query, active, narrowed, otherRepos) {
+export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
@@ -42,10 +44,14 @@ export function filterPanel(query, active, narrowed, otherRepos) {
   };
 
   const lists = facets.map(() => h("ul", {}));
+  const refList = h("ul", {});
+  const refSection = h("section", { "data-filter": "ref", tabindex: "-1" }, h("h2", {}, "Branch or tag", h("span", { class: "unit" }, "files")),
+    refList, typedFilter(query, "Branch or tag", "ref", "Name, v1.* or *"));
   const caveat = h("p", { class: "caveat" });
-  const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat,
+  const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat, selectsRefs && refSection,
     ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
       lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
+    !selectsRefs && refSection,
     h("section", { "data-filter": "is", tabindex: "-1" }, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
   folded.open = matchMedia("(width >= 800px)").matches;
 
@@ -58,6 +64,8 @@ export function filterPanel(query, active, narrowed, otherRepos) {
   const show = (results, complete, totals) => {
     const exact = complete && !results.some((result) => result.more_locations);
     fill(caveat, !exact && results.length > 0 && `${totals.all ? "Counts with + cover" : "Counts cover"} only the ${count(results.length, "file")} shown.`);
+    // The totals come once, and filling the list again would drop the focus.
+    if (totals.ref && !refList.hasChildNodes()) fill(refList, ...refChoices(query, totals.ref.groups));
     facets.forEach(({ name, values }, i) => {
       const counted = { lang: totals.lang, repo: totals.repo ?? totals.all }[name];
       const groups = counted?.groups.filter((group) => group.name);
@@ -127,10 +135,32 @@ function tally(values) {
 function withDialects(languages) {
   return commonestFirst(languages.map(({ name }) => {
     const found = languages.filter((other) => (dialects.get(name) ?? [name]).includes(other.name));
-    const sum = (/** @type {(part: API.Tally) => number} */ of) => found.reduce((total, part) => total + of(part), 0);
-    const isEstimate = found.some(({ high }) => high !== undefined);
-    return { name, files: sum(({ files }) => files), high: isEstimate ? sum(({ files, high }) => high ?? files) : undefined };
+    return { name, ...sumOf(found) };
   }));
+}
+
+/**
+ * @param {API.Tally[]} parts
+ * @returns {API.Tally}
+ */
+function sumOf(parts) {
+  const sum = (/** @type {(part: API.Tally) => number} */ of) => parts.reduce((total, part) => total + of(part), 0);
+  const isEstimate = parts.some(({ high }) => high !== undefined);
+  return { files: sum(({ files }) => files), high: isEstimate ? sum(({ files, high }) => high ?? files) : undefined };
+}
+
+/**
+ * Lists every selected ref, since those with no match answer "which releases are fixed?". Refs of one name in several repositories are one row.
+ * @param {string} query
+ * @param {Groups} groups
+ */
+function refChoices(query, groups) {
+  const byRef = [...Map.groupBy(groups, ({ name }) => refOf(name))];
+  return byRef.toSorted(([a], [b]) => compareRefs(a, b)).map(([ref, parts]) => {
+    const total = sumOf(parts);
+    const link = { href: searchURL(query, { require: refFilter(ref) }), class: total.files === 0 ? "none" : "" };
+    return h("li", {}, h("a", link, refLabel(ref), h("small", {}, tallyText(total))));
+  });
 }
 
 /**
@@ -145,8 +175,8 @@ function typedFilter(query, title, name, example) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const value = input.value.trim();
-    // A path's glob or regex, and a list of languages, are syntax, which quotes would turn into text.
-    const isSyntax = /^[^\s"]+$/.test(value) && (name === "path" || (name === "lang" && value.includes(",")));
+    // A glob, a path's regex and a list of languages, are syntax, which quotes would turn into text.
+    const isSyntax = /^[^\s"]+$/.test(value) && (name === "path" || name === "ref" || (name === "lang" && value.includes(",")));
     if (value) navigate(filterURL(query, isSyntax ? `${name}:${value}` : qualifier(name, value)));
   });
   return form;

@@ -12,6 +12,7 @@ import { Refusal, request } from "./api.js";
  * @property {string} query
  * @property {string[]} filters those that can be removed
  * @property {boolean} exact_case
+ * @property {boolean} selects_refs
  * @property {Facets} facets
  */
 

@@ -5,18 +5,21 @@ import { button, count, h, hostLink } from "./dom.js";
 import { fileURL, hostURL, navigate, retryView, shortBlob, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
 import { editQuery, escapeRegex, qualifier } from "./query.js";
+import { compareRefs, parentOf, refFilter, refLabel, refOf, shortRef } from "./refs.js";
 
 // A result starts with this many lines, so that several files fit on a screen. The server chooses the best, so no more are asked for.
 export const firstLines = 3;
 // The most that a click asks for. Beyond them there are the file view and export.
 const mostLines = 500;
 const mostLocations = 500;
+// This many refs fit beside a path. The rest are folded away with the other places.
+const refsInHeader = 4;
 // The server cuts a line of context at the last whole character within 1,024 bytes, and doesn't say so. One this long is taken to be cut.
 const fullContextBytes = 1021;
 
 /**
  * The search that a result came from. Its request names the snapshot.
- * @typedef {{request: API.SearchRequest, snapshot: string, webURLs?: Record<string, string>, exporting: import("./export.js").Exporter}} Origin
+ * @typedef {{request: API.SearchRequest, snapshot: string, selectsRefs?: boolean, webURLs?: Record<string, string>, exporting: import("./export.js").Exporter}} Origin
  */
 
 /**
@@ -28,13 +31,14 @@ export function resultCard(result, origin) {
   const place = placeOf(first, origin, result.blob);
   const title = pathLink(first, matchURL(place, bestLine(result.lines)));
   title.classList.add("stop");
+  const inHeader = byFile(result.locations)[0].slice(0, refsInHeader);
   const header = h("header", {},
-    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, first.repo), title),
+    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
     h("span", { class: "language" }, result.language),
     hostLinkOf(first, result.lines, origin));
-  const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin));
+  const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin, inHeader));
   card.addEventListener("click", (event) => {
     const link = event.target instanceof Element && event.target.closest("code")?.parentElement?.querySelector("a");
     // A drag selects text to copy, and opens nothing.
@@ -177,8 +181,9 @@ export async function reopen(view, { opened = [], unfolded = [], lengthened = []
  */
 async function withMoreLines(result, { request, snapshot }) {
   const [{ repo, path }] = result.locations;
-  const inRepo = await editQuery(request.query, { require: qualifier("repo", repo) });
-  const { query } = await editQuery(inRepo.query, { require: `path:/(?s-i)\\A${escapeRegex(path)}\\z/` });
+  const inRepo = await editQuery(request.query, { require: qualifier("repo", parentOf(repo)) });
+  const inRef = inRepo.selects_refs ? await editQuery(inRepo.query, { require: refFilter(refOf(repo)) }) : inRepo;
+  const { query } = await editQuery(inRef.query, { require: `path:/(?s-i)\\A${escapeRegex(path)}\\z/` });
   const { answer: page } = await atOrAfter(snapshot, (at) => search({ ...request, query, cursor: "", snapshot: at, max_lines: mostLines }));
   const found = page.results.find(({ blob }) => blob === result.blob);
   return found && { ...found, locations: result.locations };
@@ -202,22 +207,63 @@ function rowsOf(lines) {
 }
 
 /** @type {(a: API.Location, b: API.Location) => boolean} */
-const samePlace = (a, b) => a.repo === b.repo && a.path === b.path;
+const samePlace = (a, b) => a.repo === b.repo && a.path === b.path && a.path_base64 === b.path_base64;
+
+/**
+ * Groups the locations that are one path in several refs of a repository.
+ * @param {API.Location[]} locations
+ */
+const byFile = (locations) => [...Map.groupBy(locations, ({ repo, path, path_base64 }) => `${parentOf(repo)}:${toBytes(path, path_base64)}`).values()];
+
+/**
+ * @param {API.Location[]} copies one of byFile's groups
+ * @param {API.Result} result
+ * @param {Origin} origin
+ */
+function placeRow(copies, result, origin) {
+  const [first] = copies;
+  const href = matchURL(placeOf(first, origin, result.blob), bestLine(result.lines));
+  return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), pathLink(first, href), refLinks(copies, result, origin), hostLinkOf(first, result.lines, origin));
+}
+
+/**
+ * Links to one file in each of its refs. A search of default branches alone needs none.
+ * @param {API.Location[]} locations
+ * @param {API.Result} result
+ * @param {Origin} origin
+ */
+function refLinks(locations, { blob, lines }, origin) {
+  if (!origin.selectsRefs && !locations.some(({ repo }) => refOf(repo))) return undefined;
+  const links = locations.toSorted((a, b) => compareRefs(refOf(a.repo), refOf(b.repo)))
+    .map((location) => h("a", { href: matchURL(placeOf(location, origin, blob), bestLine(lines)) }, refLabel(refOf(location.repo))));
+  return h("span", { class: "refs" }, ...links);
+}
+
+/**
+ * Says in a word how a location differs from the header's.
+ * @param {API.Location} location
+ * @param {API.Location} first
+ */
+function briefly({ repo }, first) {
+  const isOtherRef = parentOf(repo) === parentOf(first.repo) && refOf(repo);
+  return isOtherRef ? shortRef(refOf(repo)) : parentOf(repo);
+}
 
 /**
  * The other places with identical content, folded away.
  * @param {API.Result} result
  * @param {Origin} origin
+ * @param {API.Location[]} inHeader
  * @returns {HTMLDetailsElement | undefined}
  */
-function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
-  const others = locations.slice(1);
+function alsoIn(result, origin, inHeader) {
+  const { blob, lines, locations, more_locations: more } = result;
+  const others = locations.filter((location) => !inHeader.some((named) => samePlace(named, location)));
   if (others.length === 0) return undefined;
   const number = more ? `more than ${others.length} other places` : count(others.length, "other place");
   const details = h("details", { class: "also" },
-    h("summary", {}, `Also in ${number}`, h("span", {}, [...new Set(others.map(({ repo }) => repo))].slice(0, 3).join(", "))),
-    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin, blob), bestLine(lines))),
-      hostLinkOf(other, lines, origin)))));
+    h("summary", {}, `Also in ${number}`, h("span", {}, [...new Set(others.map((other) => briefly(other, locations[0])))].slice(0, 3).join(", "))),
+    h("ul", {}, ...byFile(others).map((copies) => placeRow(copies, result, origin))));
   if (more && locations.length >= mostLocations) details.append(origin.exporting.link("Export all, for every place", "more"));
   else if (more) {
     /** @param {HTMLButtonElement} clicked */
@@ -226,7 +272,7 @@ function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
       const found = page.results.find((result) => result.blob === blob);
       // The card's own place is no longer the first if the reader has lost access to it.
       const sameCard = found && samePlace(found.locations[0], locations[0]);
-      const longer = sameCard && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls });
+      const longer = sameCard && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls }, inHeader);
       if (!longer) return clicked.replaceWith(changedNote());
       longer.classList.add("lengthened");
       details.replaceWith(Object.assign(longer, { open: details.open }));

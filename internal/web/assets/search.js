@@ -26,10 +26,10 @@ export async function searchView({ params, session, signal, position, snapshot =
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
-  const { filters: active = [], facets = {} } = described.status === "fulfilled" ? described.value : {};
+  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
-  const filters = filterPanel(query, active, facets, offersOthers && button("Other repositories", "link others", countOthers));
+  const filters = filterPanel(query, active, facets, selectsRefs, offersOthers && button("Other repositories", "link others", countOthers));
   const from = params.get("from");
   const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
   const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
@@ -48,14 +48,17 @@ export async function searchView({ params, session, signal, position, snapshot =
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
-  const list = resultList(asked, first, { session, filters, exporting, besideSuggestion: !!suggested });
+  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);
   if (position) {
     await list.loadAtLeast(position.results, signal);
     await reopen(content, position);
   }
   // The results don't wait for the totals.
-  const shown = async () => list.showTotals(await fetchTotals(needsCount(page) ? query : "", offersOthers ? { lang: facets.lang } : facets, page.snapshot, signal));
+  const shown = async () => {
+    const queries = { all: needsCount(page) ? query : "", byRef: selectsRefs ? query : "" };
+    list.showTotals(await fetchTotals(queries, offersOthers ? { lang: facets.lang } : facets, page.snapshot, signal));
+  };
   return { title: query, content, shown, focus: filters.focus, snapshot: page.snapshot };
 }
 
@@ -107,9 +110,9 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, besideSuggestion: boolean}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting, besideSuggestion }) {
+function resultList(request, first, { session, filters, exporting, selectsRefs, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
@@ -148,7 +151,7 @@ function resultList(request, first, { session, filters, exporting, besideSuggest
     cursor = page.cursor;
     coverage = combine(coverage, page);
     const whole = gapsOf(coverage).length === 0;
-    list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, webURLs: page.web_urls, exporting })));
+    list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, selectsRefs, webURLs: page.web_urls, exporting })));
     showNumbers();
     fill(notices, ...coverageNotices(coverage, "search", retryView));
     fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(whole, results.length, session));

@@ -1,17 +1,18 @@
-// How many files match in all, and in each language and repository.
+// How many files match in all, and in each language, repository and ref.
 import { call, Refusal } from "./api.js";
 import { count } from "./dom.js";
 import { gapsOf } from "./notices.js";
 
-// Every search brings up to three counts, so each gets little time before it is estimated.
+// Every search brings up to four counts, so each gets little time before it is estimated.
 const timeoutMS = 500;
 // A count that was refused as too much at once is tried again after the server's Retry-After, and given longer.
 const retryAfterMS = 1000;
 const retryTimeoutMS = 3000;
 
 /**
- * `all` counts the query by repository. The other two are the filters' choices, so each leaves out the query's own choice of its kind.
- * @typedef {{all?: API.Count, repo?: API.Count, lang?: API.Count}} Totals
+ * `all` counts the query by repository. `repo` and `lang` are the filters' choices, so each leaves out the query's own choice of its kind.
+ * `ref` has every branch and tag that the query selects, also those with no match.
+ * @typedef {{all?: API.Count, repo?: API.Count, lang?: API.Count, ref?: API.Count}} Totals
  */
 
 /**
@@ -29,26 +30,27 @@ async function countBy(request, signal) {
     return ask(retryTimeoutMS);
   };
   const counted = await ask(timeoutMS).catch(askAgain).catch(() => undefined);
-  const usable = counted && counted.files > 0 && gapsOf(counted).every((reason) => ["groups", "oversized_files"].includes(reason));
+  const usable = counted && (counted.files > 0 || request.by === "ref") && gapsOf(counted).every((reason) => ["groups", "oversized_files"].includes(reason));
   return usable ? counted : undefined;
 }
 
 /**
- * @param {string} query "" if its results are their own count
+ * @param {{all: string, byRef: string}} queries each is the query, or "" if that count isn't needed
  * @param {import("./query.js").Facets} facets
  * @param {string} snapshot that of the results
  * @param {AbortSignal} signal
  * @returns {Promise<Totals>}
  */
-export async function fetchTotals(query, facets, snapshot, signal) {
+export async function fetchTotals(queries, facets, snapshot, signal) {
   /** @type {(counted: string | undefined, by: string) => Promise<API.Count | undefined> | undefined} */
   const countIfAny = (counted, by) => (counted ? countBy({ query: counted, by, snapshot }, signal) : undefined);
-  const [all, repo, lang] = await Promise.all([
-    countIfAny(query, "repo"),
+  const [all, repo, lang, ref] = await Promise.all([
+    countIfAny(queries.all, "repo"),
     countIfAny(facets.repo?.wider, "repo"),
-    countIfAny(facets.lang?.wider || query, "language"),
+    countIfAny(facets.lang?.wider || queries.all, "language"),
+    countIfAny(queries.byRef, "ref"),
   ]);
-  return { all, repo, lang };
+  return { all, repo, lang, ref };
 }
 
 /**
