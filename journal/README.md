@@ -136,6 +136,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
 | [read-not-run-clients](read-not-run-clients.md) | What became of each suspicion about the clients that the review had only read. **A record** |
+| [pushing-refs](pushing-refs.md) | Which branches and tags a pusher sends and deletes, what proves them, and what they cost each client |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
