@@ -58,7 +58,7 @@ An idle `spur sync --once` of Doctrine by a `file://` URL took 0.16 to 0.20 s wi
 ## Counting and showing
 
 Shards count a ref as a repository, and don't know its parent. So the gateway names every ref before it chooses the largest groups. A zero answers "is this release fixed?",
-so none is given for a damaged ref, from a sample, or while a shard is missing.
+so none is given for a damaged ref, from a sample, or while a shard is missing. The checker found a fourth case, which the first version got wrong: a ref whose first push isn't searchable yet.
 
 The page asks for a repository's refs only when the picker opens. Asking with each view would cost everyone a request, and move the bar when the answer came.
 The picker's field had `autofocus`, which Chromium also tried as the view loaded. An existing test caught its message in the console.

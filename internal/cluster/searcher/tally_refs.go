@@ -57,6 +57,9 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 func (c *count) sumByName(repos []*wire.RepoName, files map[uint32]uint64, rate float64) []api.Group {
 	sums := map[api.Group]uint64{}
 	for _, repo := range repos {
+		if repo.Commit == "" {
+			continue // Its first push isn't searchable yet, so nothing of it was searched.
+		}
 		group := api.Group{Name: repo.Name, Commit: repo.Commit}
 		if !c.byRef {
 			parent, _ := api.SplitLongName(repo.Name)

@@ -11,6 +11,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+const notYetIndexed = "a:new"
+
 // namingCatalog describes the ids that it has names for.
 type namingCatalog struct {
 	Catalog
@@ -19,8 +21,12 @@ type namingCatalog struct {
 
 func (c namingCatalog) Describe(_ context.Context, _ *wire.BeginResponse, ids []uint32) (repos []*wire.RepoName, _ error) {
 	for _, id := range ids {
-		if name := c.names[id]; name != "" {
+		switch name := c.names[id]; name {
+		case "":
+		case notYetIndexed:
 			repos = append(repos, &wire.RepoName{Id: id, Name: name})
+		default:
+			repos = append(repos, &wire.RepoName{Id: id, Name: name, Commit: "c"})
 		}
 	}
 	return repos, nil
@@ -28,9 +34,10 @@ func (c namingCatalog) Describe(_ context.Context, _ *wire.BeginResponse, ids []
 
 func TestGroupsOfRefs(t *testing.T) {
 	const a, b, v1, v2, damaged, unreadable = 1, 2, wire.RefBit | 1, wire.RefBit | 2, wire.RefBit | 3, wire.RefBit | 4
-	catalog := namingCatalog{names: map[uint32]string{a: "a", b: "b", v1: "a:v1", v2: "a:v2", damaged: "a:v3"}}
+	const pending = wire.RefBit | 5
+	catalog := namingCatalog{names: map[uint32]string{a: "a", b: "b", v1: "a:v1", v2: "a:v2", damaged: "a:v3", pending: notYetIndexed}}
 	view := &wire.View{
-		Refs:    &wire.RefScope{Selected: wire.EncodeBitmap(roaring.BitmapOf(a, v1, v2, damaged, unreadable))},
+		Refs:    &wire.RefScope{Selected: wire.EncodeBitmap(roaring.BitmapOf(a, v1, v2, damaged, unreadable, pending))},
 		Damaged: &wire.RepoSet{Repos: wire.EncodeBitmap(roaring.BitmapOf(damaged))},
 	}
 	for name, test := range map[string]struct {
