@@ -115,7 +115,11 @@ func (r *repository) names(w window) []string {
 	return names
 }
 
+// named says whether it had a name. Only a ref's own part of that has an exact case.
 func (r *repository) named(name string, w window) certainty {
+	if name != "" && !strings.HasSuffix(name, r.suffix) {
+		return impossible
+	}
 	return across(r.names(w), func(has string) certainty { return sure(strings.EqualFold(has, name)) })
 }
 

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -45,6 +46,9 @@ func TestARefHasItsOwnCommitsAndItsRepositorysSettings(t *testing.T) {
 		"shown to a stranger":    breaks(RuleAccess, func(s *story) { s.findsOnDev("bob", devName) }),
 		"shown for another ref":  breaks(RuleMatch, func(s *story) { s.findsOnDev("ann", devName).Query.Root.Kids[1].Value = "Dev" }),
 		"without its ref":        breaks(RuleForm, func(s *story) { s.findsOnDev("ann", devName).Pages[0].Answer.Results[0].Locations[0].Ref = "" }),
+		"not found in another case": allowed(func(s *story) {
+			s.read(read{Name: repoName + ":refs/heads/Dev"}).refused(http.StatusNotFound, "not_found")
+		}),
 		"shown after a revocation": breaks(RuleAccess, func(s *story) {
 			s.revoke()
 			s.findsOnDev("ann", devName)

@@ -189,7 +189,7 @@ func TestADamagedRecordIsAnError(t *testing.T) {
 }
 
 func TestAStoredRecordStillReads(t *testing.T) {
-	for version, want := range map[string][]int{"v1": {169, 15}, "v2": {279, 18}, "v3": {274, 18}} {
+	for version, want := range map[string][]int{"v1": {169, 15}, "v2": {279, 18}, "v3": {274, 18}, "v4": {2397, 63}} {
 		report, err := Check("testdata/record-" + version + ".jsonl.zst")
 		require.NoError(t, err)
 		if version == "v1" {
