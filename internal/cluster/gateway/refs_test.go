@@ -25,8 +25,8 @@ func (c *cluster) pushAs(token string, header api.PushHeader, lines ...string) {
 	require.True(c, as[api.PushResponse](c, c.ok(token, "POST push?wait=true", pushBody(header, lines...))).Searchable)
 }
 
-func (c *cluster) refsOf(token, repo string) api.RefList {
-	return as[api.RefList](c, c.ok(token, "GET refs?repo="+repo, ""))
+func (c *cluster) refsSeenBy(token string) api.RefList {
+	return as[api.RefList](c, c.ok(token, "GET refs?repo=o/r", ""))
 }
 
 func TestARefIsReadAndDeletedByItsLongName(t *testing.T) {
@@ -45,7 +45,7 @@ func TestARefIsReadAndDeletedByItsLongName(t *testing.T) {
 		require.Equal(t, name, as[api.Tree](c, c.ok(ann, "GET tree"+inQuery, "")).Repo)
 		want := api.Repo{Name: name, AcknowledgedCommit: "d1", IndexedCommit: "d1", Stars: 7, WebURL: "https://example.com/{commit}/{path}"}
 		require.Equal(t, want, as[api.Repo](c, c.ok(ann, "GET "+inPath, "")))
-		require.Equal(t, []api.Ref{{Name: name, Ref: ref, AcknowledgedCommit: "d1", IndexedCommit: "d1"}}, c.refsOf(ann, "o/r").Refs)
+		require.Equal(t, []api.Ref{{Name: name, Ref: ref, AcknowledgedCommit: "d1", IndexedCommit: "d1"}}, c.refsSeenBy(ann).Refs)
 		require.Len(t, as[api.RepoList](c, c.ok(root, "GET repos", "")).Repos, 1)
 		for _, token := range []string{root, ann} {
 			require.Len(t, as[api.RepoList](c, c.ok(token, "GET readable", "")).Repos, 1)
@@ -85,7 +85,7 @@ func TestATokenThatPushesToARepositoryKeepsItsRefs(t *testing.T) {
 	byID := `{"path": "a", "blob": "` + id.String() + `"}`
 	c.refused(api.CodeMissingBlobs, hook, "POST push", pushBody(header, byID)) // It could otherwise confirm a guess.
 	c.pushAs(hook, header, `{"path": "a", "content": "own"}`)
-	require.Len(t, c.refsOf(hook, "o/r").Refs, 1)
+	require.Len(t, c.refsSeenBy(hook).Refs, 1)
 	c.ok(hook, "GET repos/"+dev, "")
 	c.refused(api.CodeForbidden, hook, "GET file?path=a&repo="+dev, "")
 	c.refused(api.CodeForbidden, hook, "DELETE repos/o/r", "")
@@ -115,7 +115,7 @@ func TestAPushToARefCannotChangeItsRepository(t *testing.T) {
 		header.Repo, header.Commit, header.Full = dev, "d1", true
 		c.refused(refused.code, root, "POST push", pushBody(header))
 	}
-	require.Empty(t, c.refsOf(root, "o/r").Refs)
+	require.Empty(t, c.refsSeenBy(root).Refs)
 }
 
 func TestTheDefaultBranchKeepsItsNameUntilAPushGivesAnother(t *testing.T) {
@@ -123,7 +123,7 @@ func TestTheDefaultBranchKeepsItsNameUntilAPushGivesAnother(t *testing.T) {
 	c.refused(api.CodeInvalidRequest, root, "POST push", pushBody(api.PushHeader{Repo: "o/r", Branch: "a b", Commit: "c1", Full: true}))
 	c.pushAs(root, api.PushHeader{Repo: "o/r", Branch: "master", Commit: "c1", Full: true})
 	c.push("c2", `{"path": "a", "content": "kept"}`)
-	require.Equal(t, "master", c.refsOf(root, "o/r").Branch)
+	require.Equal(t, "master", c.refsSeenBy(root).Branch)
 	for range 2 {
 		c.pushAs(root, api.PushHeader{Repo: "o/r", Branch: "main", Commit: "c2", Base: new("c2")})
 	}
