@@ -30,3 +30,4 @@ So in a map of 48 routes or more, replicas that have all ignored pings for 350 m
 | For 10 s after any ping was answered in 175 ms or more | The first version lacked this. On a starved machine, 5 to 20% of a benchmark's answers then lacked shards. We didn't find out how many of those the older rule would have lost too |
 
 Twice the calm p99 would need about 150 ms. That is less than TCP takes to resend one packet, so a network that loses a few would make answers partial.
+On the benchmark, the p99 of the first 5 s fell from 906 to 525 ms. Each is one run, and the later one had the busier host.

@@ -42,3 +42,5 @@ Those two runs were of a version that held back only once etcd had confirmed the
 
 - **One answer in 20 was replaced,** which is all that the bound allows, so 3% of all searches wasted a round. Followers can get an entry, and tell the witnesses, before the leader hears from etcd. So the leader now holds back from the moment that it proposes one. A confirmation that was hedged after 10 ms could also be replaced needlessly, so it now gets 30. We couldn't tell the two causes apart.
 - **The wait for a departure rose from 11 to 19 ms at p99.** A cancelled round went on to ask directly for what its owners hadn't delivered. It sent nothing, but counted all routes into the next gap. Any client that hung up did the same. `TestACancelledSearchDelaysNoOther` shows it.
+
+With both mended, the run on one machine had 1,368 answers that held and none that was replaced.

@@ -70,3 +70,10 @@ We reasoned about three more. **Shorter ranges for slow owners** don't help, sin
 
 **A stutterer's own callers.** In the model, the p99 of all callers is 108 ms with one stutterer and 142 with two, where it was 136 and 161. Their requests must pass that machine, so only a load balancer can spare them.
 A stutterer also still feeds its shard processes, which delays pushes and no search. Moving those would make a process without a twin missing for a moment.
+
+## On real machines again
+
+With these changes (38899b19, 270 s, other machines), the peak had a p50 of 43 ms and a p99 of 118 at the clients, and no search was given up. While one gateway lost 36 to 52% of its CPU, the gateways' p99 was 107 to 139, where it had been 180 to 250.
+What remains is the calm path. A call takes 4.7 ms outside its handler, a departure's slowest 9.4, a part 17, and the slowest of eight parts 28.
+
+On the benchmark, the calm p99 is still 125 to 168 ms on a quiet host. A departure's calls there take 55 ms at p90, against 19 on real machines. The stand-ins' programs are the likely cause, since twins share one, and its collections of garbage defeat both hedges and races.
