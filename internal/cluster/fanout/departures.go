@@ -11,8 +11,6 @@ const (
 	wideRoutes  = 48
 	gapPerRoute = 250 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
-	// A request of departingRoutes goes with a departure too. Its wait is a few milliseconds, and spares each process some wakings.
-	departingRoutes = 16
 	// Early hedges leave at multiples of hedgeStep, so that those of one departure's searches share a packet.
 	hedgeStep = time.Millisecond
 	// They may add half as many packets as departures have. What is saved covers a departure's calls to a few machines that stall.

@@ -129,7 +129,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	var batches *departures
-	isWide := p.isPart || p.mayDepart && len(groups) >= departingRoutes
+	isWide := p.isPart || p.mayDepart && len(groups) >= wideRoutes
 	// A request that has ended sends nothing, so its routes must not lengthen the gap.
 	if isWide && ctx.Err() == nil {
 		batches = &spread.departures
