@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,9 @@ const (
 	wideRoutes  = 48
 	gapPerRoute = 250 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
+	// A brief request of crowdingRoutes goes with a departure too, if a crowd of such requests is under way. At the peak's
+	// rate that means that they take longer than a gap already. In a calm cluster, the wait would double their time.
+	crowdingRoutes, crowd = 16, 4
 	// Early hedges leave at multiples of hedgeStep, so that those of one departure's searches share a packet.
 	hedgeStep = time.Millisecond
 	// They may add half as many packets as departures have. What is saved covers a departure's calls to a few machines that stall.
@@ -22,6 +26,9 @@ const (
 // wait for the next departure, and then go to the same replicas, so that each process gets one packet for them all.
 // So however many searches there are, a gateway sends at most one such packet in each gapPerRoute, unless its range is very long.
 type departures struct {
+	// underWay counts the brief requests of at least crowdingRoutes.
+	underWay atomic.Int32
+
 	mu sync.Mutex
 	// last is the time of the latest departure, as a reading of clock. It may be in the future.
 	last time.Duration

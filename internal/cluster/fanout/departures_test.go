@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,5 +65,23 @@ func TestACancelledSearchDelaysNoOther(t *testing.T) {
 		time.AfterFunc(time.Millisecond/2, cancel)
 		searcher.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards}, 0)
 		require.Equal(t, []int{1, leastRange}, []int{int(searcher.departures.count), searcher.departures.routes})
+	})
+}
+
+func TestSearchesThatAreNotWideWaitForADepartureOnlyInACrowd(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		p := newPairs()
+		departuresFor := func(together int) uint64 {
+			before := p.departures.count
+			var searches sync.WaitGroup
+			for range together {
+				searches.Go(func() { p.searchTimes(t, 1) })
+			}
+			searches.Wait()
+			return p.departures.count - before
+		}
+		require.EqualValues(t, 2, departuresFor(crowd+10), "the first past the crowd leaves at once, and the rest together")
+		time.Sleep(longestGap)
+		require.Zero(t, departuresFor(crowd))
 	})
 }

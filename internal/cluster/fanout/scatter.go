@@ -130,8 +130,13 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	var wait time.Duration
 	var batches *departures
 	isWide := p.isPart || p.mayDepart && len(groups) >= wideRoutes
+	isInCrowd := false
+	if p.brief && p.mayDepart && len(groups) >= crowdingRoutes {
+		isInCrowd = spread.departures.underWay.Add(1) > crowd
+		defer spread.departures.underWay.Add(-1)
+	}
 	// A request that has ended sends nothing, so its routes must not lengthen the gap.
-	if isWide && ctx.Err() == nil {
+	if (isWide || isInCrowd) && ctx.Err() == nil {
 		batches = &spread.departures
 		wait, p.rotation = batches.next(groups)
 	}
