@@ -85,15 +85,15 @@ func (s *shardView) newOutline() *outline {
 			return notTiny
 		}
 	}
-	lists := append(s.shared[:0], 0)
+	s.shared = append(s.shared[:0], 0)
 	for i, run := range s.Stack {
 		if run.Len() > mostOutlined || !o.addPart(run.PathSignatures(&s.scratch)) {
 			return notTiny
 		}
-		lists = append(lists, s.Sights.lives[i].Lists()...)
+		s.shared = append(s.shared, s.Sights.lives[i].Lists()...)
 	}
-	slices.Sort(lists)
-	s.shared = slices.Compact(lists)
+	slices.Sort(s.shared)
+	s.shared = slices.Compact(s.shared)
 	o.readers, o.masks = make([]outlinedReaders, len(s.shared)), make([]uint64, len(s.shared)*o.maskWords)
 	for i, list := range s.shared {
 		o.readers[i].list = list
