@@ -70,7 +70,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
-| [cost-of-a-shard-process](cost-of-a-shard-process.md) | What a shard process spends on calls, small pushes and being idle, and why tiny shards still fill a machine |
+| [cost-of-a-shard-process](cost-of-a-shard-process.md) | What a shard process spends on calls, small pushes and being idle, and why tiny shards still fill a machine. **Partly superseded by [tiny-shards](tiny-shards.md)** |
+| [tiny-shards](tiny-shards.md) | How a search rules tiny shards out, how often they merge, and when narrower searches share packets |
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | **Queries** | |
