@@ -119,3 +119,12 @@ func TestWorkTellsNothingOfWhatATinyShardHides(t *testing.T) {
 		}
 	}
 }
+
+// Such a view's snapshot has no outlines.
+func TestATinyShardAnswersAViewWithRefsThatItsQueryDoesNotUse(t *testing.T) {
+	t.Parallel()
+	w := tinyWorld(t)
+	req := all(w.now("zyzzyva"))
+	req.View.Refs = new(wire.RefScope)
+	require.Empty(t, w.search(req, scan.Run{}).Hits)
+}
