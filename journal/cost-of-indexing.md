@@ -32,6 +32,9 @@ The second column also has the policy for [fresh parts](quiet-shards.md) that ca
 
 On an idle machine and Go's own source, an import went from 16.6–18.4 to 18.4–18.5, those pushes from 8.7–10.2 to 12.8–13.9, and two a second from 7.2–8.1 to 8.7–9.1. A cluster was under load on eight other cores during the newer version's runs only.
 
+Later, 06d00827 decoded a merge's lists with vectors, wrote their lows four at a time, and asked ahead for the log of postings. Those weren't timed apart. In three alternate runs on a busy machine, that import went from 16.6, 15.9 and 15.1 MB/s to 18.1, 16.1 and 16.9.
+On a quieter one, with both builds on one core, Go's source went from 21.7 to 22.6.
+
 ## What didn't pay
 
 | Tried | Result |
@@ -41,8 +44,9 @@ On an idle machine and Go's own source, an import went from 16.6–18.4 to 18.4�
 | A line of 16 postings for each bin, flushed to the bin's own slice | No gain: the misses moved into the copy |
 | Those lines chained in one log | Worse. Following the chain made each miss wait for the last |
 | No lazy matching in the compressor | 4.6% more compressed text, for a tenth of its time |
+| Finding capitals and long runs without branches; skipping the compressor's other guesses after a long match | Each within the noise of a benchmark of that loop alone |
 
-Not tried: vector code for grams and lists, and renumbering an index of paths at a merge in place of making it anew.
+Not tried: vector code for grams, marks and shapes, and renumbering an index of paths at a merge in place of making it anew.
 
 ## Segments alone, in version 1
 

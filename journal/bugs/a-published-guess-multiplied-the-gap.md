@@ -18,4 +18,4 @@ And only a run's lists that existed were looked up in the request's map, which 1
 
 **Tests.** `TestACallerWhoPublishesAGuessCannotMultiplyTheWorkOnHiddenFiles` and `TestManyFilesThatWereJustWithdrawnAreNotDecoded` count work. Steps in a run's lists aren't counted, so only `BenchmarkGuesses` shows those two gaps.
 
-**Cost.** Up to 4 MB of copied blocks for a request, and a bit for each of a run's positions for each list that five terms name. An ordinary query's time didn't change beyond the noise, since the first try replaces a sample.
+**Cost.** Up to 4 MB of copied blocks for a request, and a bit for each of a run's positions for each list that five terms name. Tries are 5% of an ordinary query's profile, but replace samples. Side by side, it took 0.99 to 1.05 times as long as before.
