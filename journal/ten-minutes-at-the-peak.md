@@ -52,3 +52,7 @@ What is left is the calm path, at p50; p99 in ms: Begin 4; 25, the hop 3; 21, th
 
 The import took 43 s, where it had taken 27. On one gateway a write to the store took 5 s on average, and 1% of pushes got 503. The gateways were under half busy, and so were 12 of the 14 stores.
 The load was first started with a start time that had passed, and was ended after some seconds. That isn't in the figures.
+
+## The third question
+
+**Is the import as fast as before, now that writes follow the store's pace?** The slow one came from timeouts inside Garage on 14 hosts, which three hosts on one machine don't show. A short peak on the same cluster also shows whether two faults that the second run revealed are gone: long waits for a departure, and wasted provisional rounds.
