@@ -56,3 +56,21 @@ The load was first started with a start time that had passed, and was ended afte
 ## The third question
 
 **Is the import as fast as before, now that writes follow the store's pace?** The slow one came from timeouts inside Garage on 14 hosts, which three hosts on one machine don't show. A short peak on the same cluster also shows whether two faults that the second run revealed are gone: long waits for a departure, and wasted provisional rounds.
+
+**Nearly: it took 29 to 31 s, against 25 to 27** (31bd675b, one run, on machines without AVX-512). No push failed, but Garage logged 1,819 timeouts, against 130 in the first run. So more writes at once gained nothing there.
+
+The peak was held for two minutes, in which no gateway lost over 14% of its time. The wait for a departure is back at 10.5 ms at p99, and 3 of 19,130 provisional rounds were wasted.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| 56,274 searches, none given up | 40 ms | 94 ms | 133 ms |
+| A push is acknowledged | 0.40 s | 0.61 s | 0.75 s |
+| It is searchable | 0.83 s | 1.13 s | 1.25 s |
+
+That is half the width with a small corpus, on calm machines, so it doesn't show the goal. Nor is it better than the calm minutes of [the first runs](first-run-of-owners.md), which had 35; 80.
+
+## For the next run
+
+- A shard's handler takes 0.2 ms of a search's 40. The rest is four round trips in a row through busy tunnels (the client, Begin, the owner and the shards), and the slowest of many at two levels. Sixteen gateways would halve each one's packets.
+- Only about half of the searches began provisionally. A follower served twice as many calls as before, so gateways seem to have moved away from the leader.
+- The full width, the large corpus, five times the searches and dead pairs are still untried on real machines.
