@@ -33,7 +33,7 @@ Past capacity someone must wait. d26cf91 delays every push a little, and lets th
 |---|---|
 | Keep 3 s | It is the second fault above |
 | Shrink the bound once it has held for a while, or while the line is long | Shards whose own lag is over the smaller bound would then never get out of it. Not built |
-| Stage a light owner's push first | It would work, since that lag is all queueing. But pushes share a slice, and reports count on staging in order. Not built |
+| Stage a light owner's push first | It would work, since that lag is all queueing. But pushes share a slice, and reports count on staging in order. [Built later](#a-persons-push-in-a-backlog) |
 
 ## Searches
 
@@ -52,8 +52,25 @@ A one-core gateway got 400 searches and 1,500 pushes a second for 10 s, on an id
 
 **The wrong guess** was that a step's median would hide a garbage collection. One lasts 60 to 180 ms there, so it halved the ceiling, the line grew, and the next collection had more stacks to scan.
 
-**Not explained.** At 3,000 pushes a second, one run of three refused or cut short 39% of the flood's searches. The other two failed none, at 731 and 988 pushes a second. The client then has 10,000 requests open on three cores.
+**[Explained later](#refusals-that-filled-a-core).** At 3,000 pushes a second, one run of three refused or cut short 39% of the flood's searches. The other two failed none, at 731 and 988 pushes a second. The client then has 10,000 requests open on three cores.
 On another machine the same failure came with a client that stalled and then sent its searches in a burst, while the gateway's core was three quarters busy. With more cores for the client, one run of this design failed none at 936 pushes a second, and two of 1b70382 none at 909 and 1,017.
+
+## Refusals that filled a core
+
+At 3,000 pushes a second, a one-core gateway's places are full within a second. In a profile of the next five, it accepted as few as 30 pushes a second, and its core was still full.
+Each 429 closed its connection, so accepting, answering and closing took about two fifths of the core, and no ceiling on pushes held that back. The intake then shed searches. Two things changed:
+
+- A busy refusal keeps its connection, once the rest of its body has been dropped.
+- The pushes' ceiling no longer rises while searches are held back. It had risen by 20% a step, and theirs by 3%, so pushes took the room that shedding had made.
+
+Before these, one run in three failed searches on idle cores, both at 42a7b6e1 (34%) and at fa35a8a8 (11%). **They are not enough** on a busy machine, whose core is nearly full before the flood: three runs with both failed 7 to 35%.
+
+## A person's push in a backlog
+
+A shard process now stages first the pushes of owners who have no other waiting there. The first version (fa35a8a8) only let their slices pass the line for the lane, and 5 s after a flood a person's push still took 0.7 s, 3.7 s, or longer than the phase.
+Timing each slice showed that the backlog lay inside the lane: 40 slices of ten pushes each took turns on two cores. So crowded pushes are now also staged last in their slice, and only a few at once.
+
+That second version has not been timed on idle cores.
 
 ## A returning twin
 

@@ -17,4 +17,12 @@ Smaller buffers and a pool of 224 MiB alone left 953 to 992 MB.
 | Before (4749affa) | 1,129, 1,186, 1,085 | 14,772, 12,895, 13,277 |
 | After | 746, 751, 771 | 16,961, 16,008, 15,837 |
 
-**What is left.** With `-full`, the flood of pushes of 1 MB grew the gateway by 1,085 MB in one run of 20 s on 32 cores.
+**Pushes of 1 MB,** with `-full`, still grew the gateway by 1,043 to 1,085 MB on 32 cores. A push lost its turn after 100 ms of waiting for memory, so all 1,024 came to wait there, with three buffers each.
+These runs had `GOMAXPROCS=32` on five busy cores:
+
+| | Growth in MB |
+|---|---|
+| Before | 1,351 |
+| A push keeps its turn while it waits for memory, and more groups are written at once | 1,076 |
+| And bodies wait in 48 MiB, not 128 | 922 to 1,272, in four runs |
+| And a push waits before it takes any buffer, and there are 8 compressors, not one for each core | 836, 853, 863 |
