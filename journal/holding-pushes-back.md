@@ -33,7 +33,7 @@ Past capacity someone must wait. d26cf91 delays every push a little, and lets th
 |---|---|
 | Keep 3 s | It is the second fault above |
 | Shrink the bound once it has held for a while, or while the line is long | Shards whose own lag is over the smaller bound would then never get out of it. Not built |
-| Stage a light owner's push first | It would work, since that lag is all queueing. But pushes share a slice, and reports count on staging in order. [Built later](#a-persons-push-in-a-backlog) |
+| Stage a light owner's push first | It would work, since that lag is all queueing. But pushes share a slice, and reports count on staging in order. [Built later, and taken back](#a-persons-push-in-a-backlog) |
 
 ## Searches
 
@@ -63,14 +63,16 @@ Each 429 closed its connection, so accepting, answering and closing took about t
 - A busy refusal keeps its connection, once the rest of its body has been dropped.
 - The pushes' ceiling no longer rises while searches are held back. It had risen by 20% a step, and theirs by 3%, so pushes took the room that shedding had made.
 
-Before these, one run in three failed searches on idle cores, both at 42a7b6e1 (34%) and at fa35a8a8 (11%). **They are not enough** on a busy machine, whose core is nearly full before the flood: three runs with both failed 7 to 35%.
+Before these, one run in three failed searches on idle cores, both at 42a7b6e1 (34%) and at fa35a8a8 (11%). With them, two runs of dfbf0b78 failed none, at 1,118 and 1,224 pushes a second and a search p99 of 202 and 276 ms. One of 42a7b6e1 beside them gave 837, and 485 ms. That is too few to show the failure gone.
+**They are not enough** on a busy machine, whose core is nearly full before the flood: three runs with both failed 7 to 35%.
 
 ## A person's push in a backlog
 
-A shard process now stages first the pushes of owners who have no other waiting there. The first version (fa35a8a8) only let their slices pass the line for the lane, and 5 s after a flood a person's push still took 0.7 s, 3.7 s, or longer than the phase.
-Timing each slice showed that the backlog lay inside the lane: 40 slices of ten pushes each took turns on two cores. So crowded pushes are now also staged last in their slice, and only a few at once.
+We had a shard process stage first the pushes of owners who have no other waiting there. The first version (bfb6306f) only let their slices pass the line for the lane, and 5 s after a flood a person's push still took 0.7 s, 3.7 s, or longer than the phase.
+Timing each slice showed that the backlog lay inside the lane: 40 slices of ten pushes each took turns on two cores. So the second (9c2652fe) also staged the others' pushes last in their slice, and only a few at once.
 
-That second version has not been timed on idle cores.
+**Both were reverted.** In three runs on idle cores, a person's slowest push during the flood took 4.9 to 6.9 s, against 5.6 and 7.0 in two of 42a7b6e1. And the line then drained at 107 to 146 pushes a second, against 159 and 164.
+A flood has so many owners that its pushes probably pass for a person's too often. The gateway knows better who is crowded, but would have to say so in the log. The goal of 2 s is still missed.
 
 ## A returning twin
 

@@ -67,7 +67,7 @@ func TestAnAbsentSliceIsEmptyOnlyIfThePushHasOtherBundles(t *testing.T) {
 	r := newQuarter(t)
 	r.feed.feeders = newFeeders(func(string) wire.FeederClient { return slicelessFeeder{} })
 	fetch := func(bundles ...*wire.BundleRef) error {
-		_, err := r.fetch(t.Context(), share{staging: &staging{push: &wire.Push{Bundles: bundles}}, ref: bundles[0]}, 0, time.Minute)
+		_, err := r.fetch(t.Context(), share{&staging{push: &wire.Push{Bundles: bundles}}, bundles[0]}, 0, time.Minute)
 		return err
 	}
 	require.ErrorIs(t, fetch(&wire.BundleRef{}), errUnreadable)

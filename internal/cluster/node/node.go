@@ -39,7 +39,7 @@ const (
 	// retryPause spaces out attempts at something that has just failed.
 	retryPause = 250 * time.Millisecond
 	// smallStages is how many small slices are fetched and staged at once. Most of their time is the fetch.
-	smallStages = 40
+	smallStages = 32
 	// leastMerges may be under way at once, so that long ones keep no other replica from its short ones. They take turns on the cores.
 	leastMerges = 8
 	// restores bounds the downloads, each of which is itself parallel.
@@ -81,7 +81,6 @@ type Node struct {
 	workers *workers.Pool
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
-	crowds                                 *crowds
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
 	// cuts admits one seed at a time, each of which takes a parent's memory and disk. No restore waits for them.
@@ -110,7 +109,7 @@ func New(config Config) *Node {
 	sched.Process.SetCores(cores)
 	n := &Node{
 		Config: config, readers: newReaderCache(),
-		smallLane: semaphore.NewWeighted(smallStages), crowds: newCrowds(), largeLane: semaphore.NewWeighted(largeBytes),
+		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
 		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })

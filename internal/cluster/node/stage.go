@@ -35,8 +35,7 @@ var errFull = errors.New("earlier pushes have yet to be written to the disk")
 
 // staging is one push on its way into one replica.
 type staging struct {
-	push  *wire.Push
-	owner uint32
+	push *wire.Push
 	// slice is the shard under which its bundles have the replica's part.
 	slice uint32
 	// mayBeOnDisk says that the folder may have staged it before the replica was opened.
@@ -60,8 +59,6 @@ type staging struct {
 type share struct {
 	*staging
 	ref *wire.BundleRef
-	// isCrowded is set by crowds.
-	isCrowded bool
 }
 
 // weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
@@ -80,20 +77,19 @@ func (r *replica) stage(pushes []*wire.Push) {
 	small := map[string][]share{}
 	for _, push := range pushes {
 		s := &staging{push: push, slice: r.sliceOf(push), mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
-		s.owner = r.feed.table.Owner(r.feed.table.Word(push.Repo, r.feed.table.Epoch()))
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
 		if len(push.Bundles) == 1 && push.Bytes < smallPush {
 			ref := push.Bundles[0]
-			small[ref.Object] = append(small[ref.Object], share{staging: s, ref: ref})
+			small[ref.Object] = append(small[ref.Object], share{s, ref})
 			continue
 		}
 		var next atomic.Int32
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					r.stageLarge(share{staging: s, ref: push.Bundles[i-1]})
+					r.stageLarge(share{s, push.Bundles[i-1]})
 				}
 			})
 		}
@@ -131,13 +127,6 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	attempt := func() error {
 		if len(unread.unsettled()) == 0 {
 			return nil
-		}
-		if lane == r.feed.smallLane {
-			leave, err := r.feed.crowds.admit(ctx, shares)
-			if err != nil {
-				return err
-			}
-			defer leave()
 		}
 		if err := lane.Acquire(ctx, weight); err != nil {
 			return err
@@ -188,18 +177,18 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 	for _, op := range r.ownOps(shares[0].slice, slice.Ops) {
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
-	return r.feed.crowds.stageInTurn(r.ctx, shares, func(s share) error {
+	for _, s := range shares {
 		if inSmallLane && r.engine.NamedBytes(ops[s.ref.Tag]) >= smallPush {
 			// It only looked small. Reading what it names mustn't hold up those that are.
 			s.left.Add(1)
-			r.tasks.Go(func() { r.stageLarge(share{staging: s.staging, ref: s.ref}) })
-			return nil
+			r.tasks.Go(func() { r.stageLarge(s) })
+			continue
 		}
 		if err := r.engine.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
 			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // pushStates returns ReplicaReport.pushes and under_way_from. The caller holds mu.
