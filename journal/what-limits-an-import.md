@@ -18,14 +18,15 @@ A test with its own clock gives a gateway 1,000 clients, and a store that takes 
 
 | | MB a second, three runs |
 |---|---|
-| Four groups at once | 42 to 45 |
+| **Four groups at once** | 42 to 45 |
 | Twelve, if they are full (6dd566f5) | 117 to 120 |
 | And a large push gives its memory back before its last write | 118 to 120, so it was left out |
-| **Four to twelve, by the store's pace** | 100 to 102 |
+| Four to twelve, by the store's pace (f0de3c85) | 100 to 102 |
 
 **Twelve was wrong for a small Garage.** On real machines the import took 43 s, where it had taken 27. Those were other machines, and one run each.
 Garage's own calls time out after 500 ms in `deploy/garage.toml`, which a block of 4 MB then missed. It answered 5,100 requests with 503, and Spur sent each such write at once to the next of 14 hosts.
-So the window now grows only while writes take no longer, and after two such answers a request pauses between hosts. Neither was timed on real machines for this entry.
+So after two such answers a request now pauses between hosts. We also let the number of writes grow only while they took no longer. The import then took 29 to 31 s with no failed push, against 25 to 27 at 42a7b6e1.
+Garage still logged 1,819 timeouts against 130, and no real store had shown a gain, so we went back to four.
 
 Sixteen gateways need only 20 MB a second each, so four writes weren't the limit. The store is the likelier one.
 

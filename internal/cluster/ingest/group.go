@@ -39,10 +39,9 @@ type grouper struct {
 
 	mu   sync.Mutex
 	open *group
-	// due holds the groups that wait for others to be stored, oldest first. The last may still be open.
+	// due holds the groups that wait for one of groupWrites, oldest first. The last may still be open.
 	due     []*group
 	writing int
-	window  writeWindow
 	// closed is when the last group was, and lastWrite how long the last one took to store.
 	closed    time.Time
 	lastWrite time.Duration
@@ -61,8 +60,6 @@ type group struct {
 	stored chan struct{}
 	err    error
 }
-
-func (g *group) isFull() bool { return g.bytes >= groupBytes }
 
 // await returns once the group is stored.
 func (g *group) await(ctx context.Context) error {
@@ -99,7 +96,7 @@ func (g *grouper) add(p *part) *group {
 	if len(joined.parts) < fullMembers {
 		wait = max(wait, g.nextSmall.Sub(now))
 	}
-	if wait <= 0 || len(joined.parts) >= g.peak || joined.isFull() {
+	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
 		g.close(joined)
 	} else if len(joined.parts) == 1 || len(joined.parts) == fullMembers {
 		time.AfterFunc(wait, func() {
@@ -127,20 +124,17 @@ func (g *grouper) close(ready *group) {
 		ready.isDue = true
 		g.due = append(g.due, ready)
 	}
-	if g.open == ready && ready.isFull() {
+	if g.open == ready && ready.bytes >= groupBytes {
 		g.open = nil
 	}
 	g.write()
 }
 
-// write starts storing the oldest due groups, as far as there is room. The caller holds mu.
+// write starts storing the oldest due group, if there is room. The caller holds mu.
 func (g *grouper) write() {
-	for len(g.due) > 0 && (g.writing < groupWrites || g.due[0].isFull() && g.writing < g.window.size()) {
-		g.writeOldest()
+	if len(g.due) == 0 || g.writing == groupWrites {
+		return
 	}
-}
-
-func (g *grouper) writeOldest() {
 	next := g.due[0]
 	g.due, g.writing, g.closed = g.due[1:], g.writing+1, time.Now()
 	if g.open == next {
@@ -158,9 +152,6 @@ func (g *grouper) writeOldest() {
 		defer g.mu.Unlock()
 		g.writing--
 		g.lastWrite = time.Since(began)
-		if next.isFull() {
-			g.window.note(g.lastWrite, next.err)
-		}
 		g.write()
 	}()
 }

@@ -49,7 +49,7 @@ func TestAStoreThatTakesASecondForEachWriteStillCarriesAnImport(t *testing.T) {
 		pushes.Wait()
 		perSecond := acknowledged.Load() / seconds / 1e6
 		t.Log(perSecond, "MB a second")
-		require.Greater(t, perSecond, int64(80))
+		require.Greater(t, perSecond, int64(30))
 	})
 }
 
@@ -78,17 +78,4 @@ func TestPushesThatWaitForMemoryKeepOthersInLine(t *testing.T) {
 		others.end()
 		c.requireAllGivenBack()
 	})
-}
-
-func TestOnlyAStoreThatIsNotBusyGetsMoreWritesAtOnce(t *testing.T) {
-	largestFor := func(timeOf func(atOnce int) time.Duration) (largest int) {
-		var w writeWindow
-		for range 10 * comparedWrites {
-			w.note(timeOf(w.size()), nil)
-			largest = max(largest, w.size())
-		}
-		return largest
-	}
-	require.Equal(t, groupWrites+mostExtraWrites, largestFor(func(int) time.Duration { return time.Second }))
-	require.LessOrEqual(t, largestFor(func(atOnce int) time.Duration { return time.Duration(atOnce) * time.Second }), 7)
 }
