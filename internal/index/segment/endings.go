@@ -17,8 +17,9 @@ type Ending struct {
 	Number       uint32
 }
 
-// Endings are what a request at an earlier epoch puts back in a Subset. They are immutable, and oldest first.
-// They are kept in batches, so that adding a few copies little.
+// Endings are what a request at an earlier epoch puts back in a Subset. They are immutable.
+// They are kept in batches, so that adding a few copies little. Each batch is oldest first, and the batches are in the order of their last.
+// They may overlap, since a step that was rehearsed has its own endings before it adds those that came in between.
 type Endings []endingBatch
 
 type endingBatch struct {
@@ -27,7 +28,7 @@ type endingBatch struct {
 	last uint64
 }
 
-// With adds some that are no older than the rest, but for those that are Undated. It drops most of those at or before the horizon. It keeps the slice.
+// With adds some, and drops most of those at or before the horizon. It keeps the slice.
 func (all Endings) With(more []Ending, horizon uint64) Endings {
 	for len(all) > 0 && all[0].last <= horizon {
 		all = slices.Clone(all[1:])
@@ -46,7 +47,7 @@ func (all Endings) withBatch(endings []Ending) Endings {
 	batch := endingBatch{endings, endings[len(endings)-1].Epoch}
 	at := sort.Search(len(all), func(i int) bool { return all[i].last > batch.last })
 	before, after := all[:at], all[at:]
-	if at > 0 && batch.last != Undated && all[at-1].hasRoom() {
+	if at > 0 && batch.last != Undated && all[at-1].hasRoom() && all[at-1].last <= endings[0].Epoch {
 		before, batch.endings = all[:at-1], slices.Concat(all[at-1].endings, endings)
 	}
 	return slices.Concat(before, Endings{batch}, after)
@@ -71,9 +72,12 @@ func (all Endings) Dated(epoch uint64) Endings {
 func (all Endings) At(epoch uint64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for _, batch := range slices.Backward(all) {
+			if batch.last <= epoch {
+				return
+			}
 			for _, ending := range slices.Backward(batch.endings) {
-				if min(ending.Epoch, batch.last) <= epoch {
-					return
+				if ending.Epoch <= epoch {
+					break
 				}
 				if ending.Since <= epoch && !yield(ending.Number) {
 					return

@@ -76,3 +76,10 @@ func TestUndatedEndingsComeAfterThoseThatWereAddedMeanwhile(t *testing.T) {
 		require.Equal(t, want, slices.Collect(all.At(epoch)), "epoch %d", epoch)
 	}
 }
+
+func TestABatchThatSpansADatedEpochHidesNoneOfItsEndings(t *testing.T) {
+	all := Endings{}.With([]Ending{{1, Undated, 1}}, 0).Dated(7).With([]Ending{{1, 5, 2}, {1, 7, 3}}, 0)
+	require.ElementsMatch(t, []uint32{1, 3}, slices.Collect(all.At(6)))
+	all = all.With([]Ending{{1, 4, 4}, {1, 7, 5}}, 0)
+	require.ElementsMatch(t, []uint32{1, 2, 3, 5}, slices.Collect(all.At(4)))
+}

@@ -200,3 +200,29 @@ func (h *rehearsingHistory) rehearsePush() {
 		require.NoError(h.t, s.rehearseIfPacked(h.t.Context(), p.Seq, 1))
 	}
 }
+
+// The step then ends files at two epochs at once: one that a push has removed since the rehearsal, and one that its own push removes.
+func TestASearchFromBetweenARehearsalAndItsStepFindsEverything(t *testing.T) {
+	t.Parallel()
+	for _, word := range []access.Word{public, access.Private(1)} {
+		for _, ids := range [][2]uint32{{1, 3}, {ref(1), ref(3)}} {
+			w, repo, other := newWorld(t, 1), ids[0], ids[1]
+			w.reserve(1, 2)
+			w.setWord(repo, word)
+			files := filesOfEveryRole(hugeFiles, "huge")
+			files["kept.go"] = "alpha 1\n"
+			w.push(repo, files)
+			w.push(other, map[string]string{"first.go": "alpha 2\n", "second.go": "alpha 3\n"})
+			w.settle(w.shards[0])
+			w.rehearse(access.Private(2), repo)
+			w.push(other, map[string]string{"first.go": deleted})
+			between := w.epoch()
+			p := w.newPush(other, map[string]string{"second.go": deleted})
+			w.stage(p, p.ops)
+			w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: repo, Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+			for _, source := range []string{"alpha", "alpha lang:go ref:*"} {
+				w.check(all(view(source, between, between)), member(1))
+			}
+		}
+	}
+}
