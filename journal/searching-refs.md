@@ -1,0 +1,40 @@
+# Searching branches and tags
+
+Refs must not slow down a search that doesn't ask for them. Filing them as private repositories wouldn't do: the admin and their readers would
+meet every location of every ref in each search. [refs-in-the-catalog](refs-in-the-catalog.md) says why a ref is a hidden repository.
+
+## Two stacks in one list
+
+No location is both a ref's and a default branch's. So the runs of default branches, followed by those of refs, are still a valid stack.
+Collection, `Lookup`, `Digest`, borrowing and splits read that one list, and needed no change. Only what adds or merges runs knows of the two stacks.
+A run's first event says which it belongs to, so the manifest kept its version. The one change on disk is partition 144, for blobs that no default branch has.
+
+The admin had no sight at all, and would have walked that partition in counts and exports. A segment that has it now keeps a sight for the admin.
+
+## How a ref search finds its page
+
+| Option | Why it won or lost |
+|---|---|
+| Let refs choose partitions and cause promotions | Ordinary searches would meet docs at tiers that only a ref gives them. |
+| Gather: rank all candidates in scope, then verify in order | This was the plan. Each page would pay for its whole scope, which for `ref:*` includes every default branch. It also needs a charge, an estimate and a refusal of its own, each blind to private code. |
+| **Keep the refs' promotions and labels in their own sights, and join those for each request** | It stops when the page is full, and is charged the same audits as any search. It costs 4 bytes for each promoted doc and tier, and a union of two bitmaps for each segment in a request. |
+
+The first two were ruled out by reading the code. They weren't built, so there are no figures for them.
+
+A run's selected positions are estimated by distinct blobs. Counted by location, 256 tags with the same files would look 256 times as
+costly as they are, and the plan would go through everyone's content instead.
+
+## Reused ids
+
+A replica stages pushes as it receives them, ahead of applying the log. Applying a deletion discarded every staged push with that id, which on a
+replica far behind would have included one of the next ref to have it. A deletion now spares the pushes that were accepted after it.
+
+## Globs
+
+A glob's choices are written out. Names go in a map, and the rest are matched part by part. A regex would cost its length for each byte of
+each of 10,000 names. A query may have 32 wildcards, counted once for branches and once for tags, which bounds the catalog's work.
+
+## What checks it
+
+The random histories of `internal/index/shard` have seeds with refs and reused ids. They compare searches, cursors and digests with the model across
+restarts, splits and relocation, and compare charges with those of shards that hold only what the caller can read.
