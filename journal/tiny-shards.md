@@ -54,6 +54,7 @@ Each push copied up to 256 KB of text, and rebuilt up to 256 events. [An earlier
 | The same, and only past five | 32.2 | | |
 
 A file now costs about 0.72 ms where it cost 1.07, and a third less is allocated. A search costs 3 to 12% more, for the second part.
+A segment's dead bytes count toward that eighth. Otherwise a trickle of pushes keeps deleted text for two minutes, as it always had past 256 KB.
 
 ## Departures below 48 routes
 

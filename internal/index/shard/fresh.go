@@ -32,7 +32,7 @@ func (p weight) isFresh(quiet time.Duration) bool {
 
 // chooseUnindexed returns the segments without an index that should be merged now. If their text
 // passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
-// It then leaves out a segment that is far larger than the rest. The caller holds write.
+// It then leaves out a segment that is far larger than the rest and its own dead bytes. The caller holds write.
 func (s *Shard) chooseUnindexed(limit int64) []content {
 	waiting, _ := s.freeContents()
 	waiting = slices.DeleteFunc(waiting, content.Indexed)
@@ -46,7 +46,7 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
 	case s.now().Sub(s.copied) < copyEvery:
 	case !s.searchedLately() && s.now().Sub(waiting[1].made) < copyEvery: // More may come, and waiting costs nothing.
-	case waiting[0].TextBytes() <= max(smallCopy, fanIn*textBytes(waiting[1:])):
+	case waiting[0].TextBytes() <= max(smallCopy, fanIn*(textBytes(waiting[1:])+waiting[0].dead)):
 		return waiting
 	case n > 2:
 		return waiting[1:]

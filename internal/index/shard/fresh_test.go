@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,4 +51,21 @@ func TestAShardKnowsWhetherItsPartsAreSaved(t *testing.T) {
 	w.settle(s)
 	require.False(t, s.SavedParts(), "a merge")
 	require.True(t, w.open(w.checkpoint(s)).SavedParts())
+}
+
+func TestATrickleDoesNotKeepMuchDeletedTextInASmallShard(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, numbered(10, "filler\n"))
+	w.push(2, map[string]string{"large.txt": strings.Repeat("secret\n", smallCopy/2)})
+	w.clock.Add(int64(time.Second))
+	require.NoError(t, maintainNow(t.Context(), s))
+	w.setWord(2, 0)
+	w.expire()
+	for i := range 2 {
+		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
+		w.clock.Add(int64(time.Second))
+		require.NoError(t, maintainNow(t.Context(), s))
+	}
+	require.Less(t, s.Stats().ContentBytes, uint64(smallCopy))
 }
