@@ -34,7 +34,7 @@ tuning set. Its MRR was 0.948 with one class, 0.953 with variables last, and 0.9
 **A wrong guess:** that Ctags could judge alone. Its first verdicts were 62% agreed in TypeScript and 62% found in RuboCop's Ruby,
 and nearly every disagreement that we sampled was its own mistake. Meanwhile a real fault of ours hid among them: in
 `cache: Map<string, Set<T>>`, `Set` was taken for a method. One run of Tree-sitter's parsers, as a second judge, showed it at once.
-The judge now drops [a few regular mistakes](../docs/performance/ranking.md#the-judge) of Ctags, by rules that never look at Spur's answer.
+The judge now drops [a few regular mistakes](#tags-that-the-judge-drops) of Ctags, by rules that never look at Spur's answer.
 
 **A second reading of the disagreements** found four faults of ours. Each row includes those above it.
 
@@ -92,3 +92,18 @@ These are of [the fresh and the large set](../docs/performance/ranking.md#defini
 | Shell, not found | Shell, awk, C and prose inside quotes and here-documents. Spur does miss a function that is defined inside `"$(…)"` |
 | Ruby, not found | Ctags reads code inside strings, and ruby/ruby's `bootstraptest` has 60,000 such methods. Without that folder 94.0% are found. Ctags also takes `NAME => value` and `NAME == value` for constants |
 | C++'s globals, not found | Ctags takes the local variables of `TEST_CASE("…") {` for globals |
+
+## Tags that the judge drops
+
+The comparison drops a few tags that Ctags regularly gets wrong. The rules look only at the tag and its line, never at Spur's answer.
+But they were written after reading the tags that Spur lacked, so they raise "found". The last row came from the fresh set's misses, and the large set was measured without it.
+
+| Language | Dropped |
+|---|---|
+| C, C++ | A macro's call before a block, such as `TEST(a, b) {`, and an array of an enumeration |
+| C# | `using Name = Imported.Name;` |
+| Ruby | `local = Class.new` |
+| Kotlin | The variable of a loop or a lambda, and a companion object without a name |
+| Shell | `list=()`, which only Ctags 5.9 tags |
+| JavaScript, TypeScript | Imports, names that are destructured, and `module.exports` |
+| JavaScript | The second tag of `a.f = function f`. A class needn't be found if its line has neither `class` nor `function`, or has `Name.prototype`; if Spur has it, Ctags still agrees |

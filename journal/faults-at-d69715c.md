@@ -66,3 +66,8 @@ scrubs come every 2 seconds.
 
 With `SPUR_TEST_BINARY` naming release 3d6f28c, all of the seeds 301, 303, 305 and 307 fail. One gave an answer that lacked 400 files and wasn't
 marked partial; in the others a tree or a replica never came back.
+
+Each cluster has 8 shards in 2 replicas and three catalogs, and runs the checker's load while collection goes on. Each round spares one good copy. In the
+others it flips, zeroes, cuts, removes or rolls back parts of files, with processes running or stopped. Then damaged processes must answer alone, and
+the store alone must refill every cache. At the end etcd is lost too. Without flags, as in CI, one cluster runs two rounds and that ending.
+The campaign also has reads that fail, a gateway on a copy of the store, an old copy of etcd and a late write to the archive, which that run didn't.

@@ -73,3 +73,13 @@ Finding definitions takes about 0.3 s of the small set's indexing, by the rates 
   We left it. Word lists are hashed, so a file can't be skipped for being on the earlier one, and a cursor can't carry the ids. Someone who has paged through
   some 50,000 files for each core could get `budget` there at the default timeout, and needs a longer one or an export.
 - **Zoekt scored 0.000** in our first run, because it named its repositories without their owners. The comparison now refuses that.
+
+## The large set
+
+angular/angular, ansible-collections/community.general, apache/geode, apache/hadoop, apache/hive, apache/netbeans, apache/nuttx, apple-oss-distributions/xnu,
+ARMmbed/mbed-os, aws/aws-sdk-go, bminor/binutils-gdb, bytecodealliance/wasmtime, coreboot/coreboot, django/django, dotnet/aspnetcore, dotnet/efcore,
+dotnet/winforms, dotnet/wpf, DragonFlyBSD/DragonFlyBSD, drupal/drupal, eclipse-jdt/eclipse.jdt.core, erlang/otp, golang/go, haiku/haiku,
+hashicorp/terraform-provider-google, hibernate/hibernate-orm, illumos/illumos-gate, Kitware/VTK, kubernetes/autoscaler, magento/magento2, mdn/content,
+microsoft/DirectXShaderCompiler, microsoft/referencesource, moby/moby, mono/mono, o3de/o3de, OSGeo/gdal, Perl/perl5, postgres/postgres, qemu/qemu, qt/qtbase,
+rails/rails, reactos/reactos, ruby/ruby, scipy/scipy, spring-projects/spring-framework, Stichting-MINIX-Research-Foundation/minix, tc39/test262, tianocore/edk2,
+u-boot/u-boot, web-platform-tests/wpt, WordPress/WordPress, ziglang/zig.

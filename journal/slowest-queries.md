@@ -64,3 +64,27 @@ The mean query takes about seven times the estimated floor of 0.09 ms. It still 
 
 The slowest are now of two kinds. Some read 0.4 to 1.2 MB of text in vain, as `foo.*bar` does, which only positions in the lists would prevent.
 Others are two words of which one is common in paths. The other's candidates must then each have their paths tested, at about five misses apiece. A signature of each doc's paths would spare that, if it followed sights.
+
+## Before and after
+
+These are milliseconds of CPU, and the range of three rounds. In the first two columns the builds took turns on one core, which slows both.
+
+| | 1b70382 | 79eacf10 | With the core to itself | Goal |
+|---|---|---|---|---|
+| An ordinary query, fresh: mean | 0.95 to 1.12 | 0.65 to 0.77 | **0.52 to 0.65** | 0.65 |
+| Its p99; p99.9 | 8.5 to 10; 17 to 19 | 4.3 to 5.0; 8.6 to 11 | 3.5 to 4.5; 8.1 to 9.2 | 5 at p99 |
+| Aged: mean | 1.0 to 1.35 | 0.59 to 0.95 | **0.60 to 0.64** | 0.8 |
+| Its p99; p99.9 | 7.7 to 9.7; 21 to 29 | 3.7 to 5.9; 6.6 to 12 | 3.7 to 4.2; 7.5 to 8.0 | 5 at p99 |
+| The large reader: mean | 2.6 to 2.9 | 2.1 to 2.4 | 2.3 to 2.4 | 2.5 |
+| 191 hard queries, which are model-written: mean | 5.8 to 7.0 | 3.2 to 4.2 | 2.4 to 2.7 | 4.5 |
+| 11 weak regexes: mean | 4.0 to 4.3 | 2.6 to 3.6 | 2.2 to 2.6 | 5.5 |
+
+## The shard's repositories
+
+The shard held ARMmbed/mbed-os, illumos/illumos-gate, DragonFlyBSD/DragonFlyBSD, apache/{netbeans, nuttx, hive, hadoop, geode}, mono/mono,
+Stichting-MINIX-Research-Foundation/minix, web-platform-tests/wpt, bminor/binutils-gdb, aws/aws-sdk-go, o3de/o3de, u-boot/u-boot,
+Kitware/VTK, ziglang/zig, qt/qtbase, erlang/otp, microsoft/{referencesource, DirectXShaderCompiler}, haiku/haiku,
+OSGeo/gdal, golang/go, coreboot/coreboot, dotnet/{wpf, aspnetcore}, tianocore/edk2, hashicorp/terraform-provider-google,
+moby/moby, tc39/test262, ruby/ruby, scipy/scipy, spring-projects/spring-framework, bytecodealliance/wasmtime and
+django/django, with four forks each and without files of 4 MiB or more. Terms came from caddyserver/caddy, curl/curl, doctrine/orm, fastify/fastify,
+helix-editor/helix, jekyll/jekyll, netty/netty and sqlalchemy/sqlalchemy.

@@ -136,3 +136,9 @@ meets the same noise. The shard holds 207 MB: celery/celery, curl/curl, eslint/e
 For an older commit, copy `bench_words_linux_test.go` into its tree.
 
     go test ./internal/index/shard -run - -bench SeveralWords -benchtime 5x -source REPOS -dir DIR
+
+## Pages, shards and replicas agree
+
+The single shard of the fresh set was filled by 8a4a678, and then upgraded itself.
+For 100 queries of several words, ten pages of 7 files were the same as one of 70, with the same lines. That held on 10.8 GB, on the upgraded shard,
+and on 64 shards with each replica alone. The last three gave the same answers.
