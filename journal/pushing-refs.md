@@ -25,6 +25,7 @@ So each ref needs the proof that a new default commit would, and a fork may not 
 an organisation's host was asked again only for a new default commit, and now is for a new ref too.
 
 A private repository follows whatever is at its path. If another project comes there and is published, the first one's tags would be too. So a guess with another history or remote deletes all refs first.
+That [missed named pushes](bugs/old-refs-were-published.md).
 
 ## The cost of an import
 
@@ -54,6 +55,19 @@ A signed-in reader searched private repositories for a word, with `ref:*`. Figur
 
 Starting the binary takes about 70 ms of each command. Most of the 489 ms is one tag of Prometheus with an unrelated history, which each run tries to prove again.
 An idle `spur sync --once` of Doctrine by a `file://` URL took 0.16 to 0.20 s with its 227 tags, and 0.12 to 0.16 s without. It makes no further request of the code host, and one more of Spur, or two if it waits.
+
+## What refs cost other searches
+
+Two clusters held Prometheus, and one also its 256 highest tags. From 25 s after the import, each took five rounds of 1,000 searches for names, with no `ref:`, alternately. Each round found as many results in both.
+
+| | Without refs | With them |
+|---|---|---|
+| The shard process's CPU in each round, in ms | 720, 510, 840, 660, 700 | 1,180, 640, 900, 560, 770 |
+| p99, in ms | 7.9, 5.3, 7.1, 6.5, 5.2 | 10.9, 5.5, 6.5, 5.2, 6.2 |
+| Disk of the shards, and of the store, in MB | 33 and 6 | 645 and 162 |
+| Anonymous memory of the shard process, and of the gateway, in MB | 255 and 148 | 345 and 412 |
+
+The goal is within 10%. Over all rounds, CPU is 18% higher, and over the last three 1%. Merges after the import may explain the first two, and some of the disk, but that wasn't checked. The rounds vary by more than the goal, so this doesn't settle it.
 
 ## Counting and showing
 

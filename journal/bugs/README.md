@@ -10,6 +10,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [The room for files confirmed a guess](the-room-for-files-confirmed-a-guess.md)
 - [A fork at the same path reached the readers](a-fork-at-the-same-path-reached-readers.md)
 - [A rehearsed step hid files from searches just before it](rehearsed-step-hid-files-from-earlier-searches.md)
+- [Old branches and tags were published with a new history](old-refs-were-published.md)
 - [The limit on files judged a push by the wrong shards](limit-on-files-read-the-wrong-shards.md)
 - [A push of an ended pass could still name readers](push-outside-its-pass.md)
 - [After a power cut, a wide cluster never came back](power-cut-starved-the-catalogs.md)

@@ -259,6 +259,9 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 
 // publish makes the repository public, unless another source has taken it since the push.
 func (p *pusher) publish(ctx context.Context) (pending bool, err error) {
+	if err := p.refuseUnknownRefs(ctx); err != nil {
+		return false, err
+	}
 	own := p.source.Identity
 	own.TakeOver = false
 	return own.SetPublic(ctx, p.client, true)

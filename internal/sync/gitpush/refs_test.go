@@ -238,6 +238,19 @@ func TestARepositoryOpensOnlyOnceItsRefsAreCurrent(t *testing.T) {
 	}
 }
 
+func TestARefFromBeforeACleanUpIsNotPublished(t *testing.T) {
+	w := newWithRefs(t)
+	w.pushes(commits{"refs/heads/dev": w.commitOn(files{"key": "secret"}, "-c", "dev")})
+	cleaned := w.commitOn(files{"key": "removed"}, "-C", "dev")
+	_, err := tryPush(t, w.server, "o/r", w.Path, gitpush.Options{Public: new(true)})
+	require.ErrorContains(t, err, "refs/heads/dev")
+	require.False(t, w.server.Repo("o/r").Public)
+
+	w.options.Public = new(true)
+	w.pushes(commits{"refs/heads/dev": cleaned})
+	require.True(t, w.server.Repo("o/r").Public)
+}
+
 func TestRefsGoBeforeOtherCodeComes(t *testing.T) {
 	replaceProject := func(w *withRefs) {
 		require.NoError(w.t, os.RemoveAll(w.Path))
@@ -329,4 +342,20 @@ func TestAForksRefsReachNoReader(t *testing.T) {
 	_, err := w.try()
 	require.True(t, api.HasCode(err, api.CodeHasReaders), err)
 	require.Equal(t, want, w.server.Refs("o/r"))
+}
+
+// That is how a project is published without its history.
+func TestANamedPushOfAFreshHistoryPublishesNoOldRef(t *testing.T) {
+	w := newWithRefs(t)
+	w.Git("tag", "v1")
+	w.pushes(commits{"refs/tags/v1": w.first})
+	require.NoError(t, os.RemoveAll(w.Path))
+	pushtest.Init(t, w.Path).Commit(files{"clean": "1"})
+
+	source, err := gitpush.Open(w.Path)
+	require.NoError(t, err)
+	source.TakeOver = true
+	_, err = gitpush.Push(t.Context(), w.server.Client, source, gitpush.Options{Public: new(true)})
+	require.NoError(t, err)
+	require.Empty(t, w.server.Refs("o/r"))
 }

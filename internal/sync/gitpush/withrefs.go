@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -13,13 +14,8 @@ import (
 
 // disownsRefs reports a push after which the repository's refs would be of other code than its default branch.
 func (p *pusher) disownsRefs(ctx context.Context, repo *api.Repo, commit string) bool {
-	if commit == "" {
+	if commit == "" || p.folderHasOtherCode(ctx, repo, commit) {
 		return true
-	}
-	if clone, isFolder := p.source.folderClone(); isFolder && p.doubt != "" && LastCommit(repo) != "" {
-		// A clone that has only checked out a fork's commit is still the one that the refs came from.
-		hasOtherRemote := repo.Origin.Remote != "" && repo.Origin.Remote != p.remoteNote
-		return hasOtherRemote || !clone.Continues(ctx, commit, LastCommit(repo))
 	}
 	if !p.source.TakeOver && p.source.Replaces == "" {
 		return false
@@ -27,6 +23,52 @@ func (p *pusher) disownsRefs(ctx context.Context, repo *api.Repo, commit string)
 	unnamed := p.source.Identity
 	unnamed.TakeOver, unnamed.Replaces = false, ""
 	return unnamed.Check(ctx, p.client, repo) != nil
+}
+
+// folderHasOtherCode reports a folder that is no longer the clone that the indexed commit came from.
+func (p *pusher) folderHasOtherCode(ctx context.Context, repo *api.Repo, commit string) bool {
+	clone, isFolder := p.source.folderClone()
+	last := LastCommit(repo)
+	switch {
+	case last == "" || last == commit:
+		return false
+	case !isFolder:
+		return !p.source.IsGit()
+	case p.source.isNamed():
+		// CI names its shallow clones because they can't show their history.
+		return !clone.Continues(ctx, commit, last) && !clone.IsShallow(ctx)
+	case p.doubt == "":
+		return false
+	}
+	// A clone that has only checked out a fork's commit is still the one that the refs came from.
+	hasOtherRemote := repo.Origin.Remote != "" && repo.Origin.Remote != p.remoteNote
+	return hasOtherRemote || !clone.Continues(ctx, commit, last)
+}
+
+// refuseUnknownRefs comes before a repository is made public. The user means to publish what the source
+// has, and the server may have other refs, such as those from before a secret was cleaned out of the history.
+func (p *pusher) refuseUnknownRefs(ctx context.Context) error {
+	if p.before == nil || p.before.Public {
+		return nil
+	}
+	onServer, err := ListRefs(ctx, p.client, p.source.Name)
+	if err != nil || len(onServer) == 0 {
+		return err
+	}
+	var atSource []git.Ref
+	if local, isGit := p.source.tree.(gitTree); isGit {
+		atSource, err = local.repo.Refs(ctx, func(string) bool { return true })
+	}
+	if err != nil {
+		return err
+	}
+	for _, ref := range onServer {
+		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
+			return api.Errorf(api.CodeOtherSource, "Give globs that cover such refs, or remove each with 'spur repo delete'. 'spur repo set --public' publishes them as they are.",
+				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, p.source.Path)
+		}
+	}
+	return nil
 }
 
 // updateWithoutRefs deletes the refs first, since no later push could tell that they are of other code. Only a guess
