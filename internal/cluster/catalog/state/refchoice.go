@@ -221,13 +221,20 @@ func (c *refChoice) selects(id uint32) bool {
 
 // hasOtherDefaults is wire.RefScope.OtherDefaults.
 func (c *refChoice) hasOtherDefaults() bool {
-	owners := []uint32{noName}
-	for i, term := range c.terms {
-		if c.query.Terms[i].Kind == query.Org {
-			owners = append(owners, term.id)
+	const anyOtherOwner = ""
+	return c.allowsDefaultsOf(anyOtherOwner) || slices.ContainsFunc(c.query.Terms, func(term query.Term) bool {
+		return term.Kind == query.Org && c.allowsDefaultsOf(term.Name)
+	})
+}
+
+// allowsDefaultsOf reports whether the query allows an owner's default branches, where it names neither them nor their repositories.
+func (c *refChoice) allowsDefaultsOf(owner string) bool {
+	return query.No != c.query.Eval(func(i int) query.Tri {
+		if c.query.Terms[i].Kind == query.Ref {
+			return c.holdsFor(candidate{id: noName, parent: noName}, i)
 		}
-	}
-	return slices.ContainsFunc(owners, func(owner uint32) bool { return c.allows(candidate{id: noName, parent: noName, owner: owner}) })
+		return holdsForOwner(&c.query.Terms[i], owner)
+	})
 }
 
 func (c *refChoice) encode() *wire.RefScope {

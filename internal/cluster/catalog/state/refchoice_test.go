@@ -200,7 +200,10 @@ func (h *history) addTagged(owner string, repos, tags int, settings func(name st
 func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 	h := withRefs(t)
 	answers := func() (all []string) {
-		for _, text := range []string{"ref:*", "ref:t1", "ref:main", "ref:* org:o", "ref:t1 (org:hidden OR org:none)", "ref:t1 -org:hidden", "ref:t1 repo:o/1"} {
+		for _, text := range []string{
+			"ref:*", "ref:t1", "ref:main", "ref:* org:o", "ref:t1 (org:hidden OR org:none)", "ref:t1 -org:hidden", "ref:t1 repo:o/1",
+			"ref:HEAD org:none -org:hidden", "ref:* org:none org:hidden",
+		} {
 			begun := h.begin("ann", text, 0)
 			all = append(all, fmt.Sprint(text, begun.View.Refs, begun.RefsUs, begun.Absent, begun.Named, begun.Scoped, begun.Shards))
 		}

@@ -87,17 +87,21 @@ func (c *refChoice) otherAudiences(anyOwner bool) iter.Seq[access.Word] {
 	}
 }
 
-// allowsOwnerCalled is allowsOwner by name, so that it doesn't depend on which owners exist.
+// allowsOwnerCalled is allowsOwner by name.
 func (c *refChoice) allowsOwnerCalled(name string) bool {
-	return query.No != c.query.Eval(func(i int) query.Tri {
-		switch term := &c.query.Terms[i]; {
-		case term.Kind == query.Org && term.Name == name:
-			return query.Yes
-		case term.Kind == query.Org || term.Kind == query.Repo:
-			return query.No
-		}
-		return query.Maybe
-	})
+	return query.No != c.query.Eval(func(i int) query.Tri { return holdsForOwner(&c.query.Terms[i], name) })
+}
+
+// holdsForOwner evaluates a term for those of an owner's repositories that the query doesn't name.
+// It goes by the owner's name. Ids would tell which owners exist, since all the others share the id 0.
+func holdsForOwner(term *query.Term, owner string) query.Tri {
+	switch {
+	case term.Kind == query.Org && term.Name == owner:
+		return query.Yes
+	case term.Kind.NamesRepos():
+		return query.No
+	}
+	return query.Maybe
 }
 
 func (c *refChoice) readableLists() *roaring.Bitmap {
