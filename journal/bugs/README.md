@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
+- [A search with `ref:` told whether an owner exists](ref-search-told-of-an-owner.md)
+- [Content that only a tag still had slowed other searches](tags-kept-old-content-in-the-way.md)
 - [A slow etcd got up to 24 copies of every read](a-slow-etcd-got-copies-of-every-read.md)
 - [The room for files confirmed a guess](the-room-for-files-confirmed-a-guess.md)
 - [A fork at the same path reached the readers](a-fork-at-the-same-path-reached-readers.md)

@@ -251,7 +251,7 @@ func (s *Shard) audit(ctx context.Context) error {
 			spans = snap.stack.Find(info.ID, spans)
 			if spans.Tiers() == 0 {
 				unplaced = append(unplaced, info)
-			} else if spans.Tiers()&^locations.Private == 0 {
+			} else if spans.DefaultTiers()&^locations.Private == 0 {
 				withdrawn = withdrawn || snap.searchable[i].IsFiledAsPublic(doc)
 			}
 		}
@@ -260,7 +260,7 @@ func (s *Shard) audit(ctx context.Context) error {
 	return nil
 }
 
-// countDead also calls for a sweep if some doc has been withdrawn from the public, whose searches must step over it until then.
+// countDead also calls for a sweep if some doc has left the public default branches, whose searches must step over it until then.
 func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 	s.write.Lock()
 	defer s.write.Unlock()
