@@ -45,9 +45,9 @@ type recentQueries struct {
 	noted int
 }
 
-// note passes over queries that name repositories or owners, since those names would mean nothing to the replica that runs them.
+// note passes over queries that name repositories, owners or refs, since those names would mean nothing to the replica that runs them.
 func (q *recentQueries) note(view *wire.View) {
-	hasNames := slices.ContainsFunc(view.GetNames(), func(id uint32) bool { return id != 0 })
+	hasNames := view.GetRefs() != nil || slices.ContainsFunc(view.GetNames(), func(id uint32) bool { return id != 0 })
 	if hasNames || view.GetBackground() || view.GetBehind() || len(view.GetQuery()) > longestKeptQuery {
 		return
 	}
