@@ -326,9 +326,7 @@ type RefTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the selected, and of all default branches, for which the term holds by name.
 	// A repo: term also holds for its id in View.names.
-	Ids []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
-	// The ref: term also holds for every default branch.
-	Defaults      bool `protobuf:"varint,2,opt,name=defaults,proto3" json:"defaults,omitempty"`
+	Ids           []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,13 +366,6 @@ func (x *RefTerm) GetIds() []byte {
 		return x.Ids
 	}
 	return nil
-}
-
-func (x *RefTerm) GetDefaults() bool {
-	if x != nil {
-		return x.Defaults
-	}
-	return false
 }
 
 // OpeningRepo has what the Word of such a repository lacks.
@@ -2932,10 +2923,9 @@ const file_search_proto_rawDesc = "" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
 	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +
-	"\x05terms\x18\x03 \x03(\v2\r.spur.RefTermR\x05terms\"7\n" +
+	"\x05terms\x18\x03 \x03(\v2\r.spur.RefTermR\x05terms\"\x1b\n" +
 	"\aRefTerm\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x1a\n" +
-	"\bdefaults\x18\x02 \x01(\bR\bdefaults\"3\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\vOpeningRepo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05stars\x18\x02 \x01(\rR\x05stars\"3\n" +

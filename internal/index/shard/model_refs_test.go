@@ -54,7 +54,7 @@ func refScopeOf(q *query.Query, names []uint32) *wire.RefScope {
 		ids := where(func(id uint32) bool {
 			return isName(i) && nameHolds(term, names[i], id) && (wire.IsRef(id) || !defaults)
 		})
-		scope.Terms = append(scope.Terms, &wire.RefTerm{Ids: ids, Defaults: defaults})
+		scope.Terms = append(scope.Terms, &wire.RefTerm{Ids: ids})
 	}
 	return scope
 }

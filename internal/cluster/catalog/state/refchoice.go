@@ -239,9 +239,8 @@ func (c *refChoice) allowsDefaultsOf(owner string) bool {
 
 func (c *refChoice) encode() *wire.RefScope {
 	encoded := &wire.RefScope{Selected: wire.EncodeBitmap(c.selected), OtherDefaults: c.hasOtherDefaults()}
-	for i, term := range c.query.Terms {
-		defaults := term.Kind == query.Ref && term.SelectsDefaults()
-		encoded.Terms = append(encoded.Terms, &wire.RefTerm{Ids: wire.EncodeBitmap(&c.byTerm[i]), Defaults: defaults})
+	for i := range c.byTerm {
+		encoded.Terms = append(encoded.Terms, &wire.RefTerm{Ids: wire.EncodeBitmap(&c.byTerm[i])})
 	}
 	return encoded
 }
