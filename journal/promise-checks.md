@@ -18,6 +18,7 @@ Every node was its own process. They were killed, paused, cut off, and given old
 | c76b20a, then 99d088a | 13 | 290 | 71,726 | 36,026 writes | Nothing in the records, and no new bug |
 | Seven, from bc0f07d to d18afee | 26 | 537 | 92,534 | 46,258 writes | No loss, leak or wrong answer. On overloaded cores, 20 cheap searches ended with `budget` and two counts got 503. Set cases found two bugs, since mended. [The details](#the-twelfth-check) |
 | Five, from 5e0b4b27 to 6f35577e | 23 | 625 | 137,637 | 59,612 writes | No loss, leak or wrong answer. One run on overloaded cores had 62 searches with `budget`, two counts with 503 and one needless gap. Reading found two bugs, since mended. [The details](#the-thirteenth-check) |
+| Ten, from aa5f140e to 24619ef7 | 21 | 570 | 86,938 | over 36,757 writes | Two exact counts that were wrong, in a build that rehearsed nearly every change of access. Reading and set cases found two leaks and deleted text that stayed too long. All have fixes. [The details](#the-fourteenth-check) |
 
 In the second check, some answers lacked a shard that had a sound replica: 12 on overloaded cores, 108 during recoveries, and 11 under faults of a gateway or the store. They were counted as missing, and weren't traced.
 In the third, 467 did during recoveries and 16 under a lossy or slow gateway, and none in 27 single faults. It never had free cores, and 13 cheap first pages ended with `budget`; no control was run.
@@ -31,103 +32,103 @@ The tenth had a new recorder, and calls broken only what it saw. The eleventh ra
 That oracle lets pass any inexact count, needless missing shards under overlapping faults, any damage or early 410 in a run that harms the store, and unreported lag once over 100 repositories lag.
 Other testers took the clients and the operator's tools, which these recorders don't cover. Each bug that they found has its page here.
 
-| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to 6f35577e |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| 1 | Every returned line matches the query, at the reported number, with the reported text, and every returned location satisfies the whole query. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 2 | Each repository is shown at exactly one commit in an answer, and at the same commit in all pages, exports, counts, files and folders at one snapshot. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 3 | A returned location is a file that the reported commit has at that path, with that blob: none left over, none from another commit. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 4 | During a force-push or a large push, however large and however late its shards, a search shows all of the old commit or all of the new one. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 5 | Deleting or rewriting a shared blob in one repository neither hides it from the others nor leaves it behind. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 6 | Identical files are one result, `locations` holds only readable ones that satisfy the query, and `language` is the first one's. | broken | broken | broken | held | held | held | held | held | held | held | held | held | held |
-| 7 | `ranges` are sorted byte ranges in `text`, merged where they overlap. A line over 1,024 bytes is cut to a window around its first match, with `offset`, and `truncated` if it goes on. A match on the path alone has no lines. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 8 | With `context` N (at most 100), a line's `before` and `after` hold its neighbours in that same content, each cut to its first 1,024 bytes. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 9 | A result has every matching line up to `max_lines`, and every readable matching location up to `max_locations`. Past either, or past 32 MiB, it is marked `more_lines` or `more_locations`, and the answer has `lines` or `locations`. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 10 | Of more than `max_lines` lines, a result has the best, the same every time: definitions, the phrase, the most terms, whole words, the earliest. | broken | broken | held | held | held | held | held | held | held | held | held | in part | in part |
-| 11 | The order is repeatable across pages, replicas and `limit`: definitions, file names, whole words, substrings; exact case first; source before tests, vendored and generated; private, then stars, then forks. While an upgrade indexes again, it is by tier alone. | held | held | held | held | held | broken | broken | broken | broken | broken | broken | held | held |
-| 12 | Literals, regexes, operators and qualifiers mean what the query language says, on text decoded as it says (BOMs, U+FFFD and `lossy`, CRLF, lines, NUL means binary). | broken | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 13 | `symbol:` returns the defining lines of that name in 16 languages, for a file's first 262,144 definitions. If it may miss more, the answer has `oversized_files`. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 14 | A push's `attributes` decide `is:vendored`, `is:generated`, `is:test` and `lang:` for that path in that repository alone, and a later line without them takes them away. | broken | held | held | held | held | held | held | held | held | held | held | held | held |
-| 15 | `is:fork`, `is:archived`, `repo:` and `org:` follow the repository's settings and name, once a change is answered. | broken | broken, then held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 16 | Every text file up to 100 MiB is searched whole. Binary files, links and larger files are found by path only. A larger one makes a content search partial (`oversized_files`, with the count) if it is readable and the qualifiers allow it. | broken | held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 17 | An answer that isn't partial has every match in every readable repository in scope, at its snapshot. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 18 | `partial` is true exactly when there is a reason, and each reason excuses only its own omission. `limit` needs a full page (`limit` files or 32 MiB) and has a cursor. `budget` has a hint. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 19 | Missing shards are always counted. `shards_missing` is given exactly when `shards.missing` is above 0, and absent files come from no more shards than that. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 20 | A shard is missing only if none of its replicas can answer: it is counted exactly. One lost, paused, added or drained machine causes no partial answer with 2 replicas, nor do two with 3. | broken | in doubt | in doubt | broken | held | broken, then held | broken | broken | broken | broken | broken | broken | held on calm cores |
-| 21 | A search that reaches a gateway as it starts waits for the map, and isn't answered with all shards missing. `/readyz` is 200 only once every shard has answered (any shard, after 2 minutes), and while the catalog answers. | broken | not checked | held | held | held | held | held | held | held | held | held | not checked | not checked |
-| 22 | A cursor goes on at the same snapshot with no gap or repeat, on any gateway. `shards_missing` and `budget` stay on later pages. | broken | broken | broken | broken, then held | held | held | held | held | held | held | held | held | held |
-| 23 | A snapshot or a cursor lasts at least `--snapshot-age` (5 minutes), and then gets 410. | held | held | held | broken | broken | held | broken | broken | broken | broken | broken | broken | in part |
-| 24 | `commits` covers every repository in the results, and each readable one that `repo:` names. `GET repos/NAME?snapshot=` gives the commit of any other. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 25 | An export has every location and line at one snapshot, and ends with a closing line, without which it failed. A file that loses its last replica midway is marked `more_lines`, with `shards_missing`. | broken | held | held | held | held | held | held | held | held | held | held | held | held |
-| 26 | An export ends after 5 minutes or `timeout_ms`, with `budget` and a cursor. That resumes it with no gap or repeat, within 5 minutes and for an hour in all, also under another leader. Only `budget` doesn't carry over. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 27 | An `exact` count is the number of readable matching locations at its snapshot, and its groups by repository, owner or language are right and add up. A count waits for a paused shard as long as its timeout allows. | broken | broken | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 28 | An estimate's true number lies between `low` and `high` 99 times in 100. `groups` is given when some may not be listed. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked |
-| 29 | `GET file` gives the text, or the lines asked for, of the commit at that snapshot, with `Spur-Commit` and `Spur-Blob`. Binary gets 400, oversized 413. A download that fails is broken off, never cut in silence. A file that exists is never 404. | held | held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 30 | `GET tree` lists exactly a folder's entries at that snapshot, or 5,000 with `truncated`. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 31 | `GET readable` lists exactly the repositories that the caller can read, by name, and `GET repos` all. Only one whose name or access changes meanwhile may be skipped or repeated. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 32 | A damaged repository is left out whole, and named with the reason `damaged`, until a full push. All others stay complete. | held | not checked | not checked | broken, then held | broken | held | held | held | held | held | held | not checked | in part |
-| 33 | An acknowledged push is never lost, and `acknowledged_commit` is always current, also for a push that landed unanswered. | broken | held | held | broken, then held | held | held | broken | broken | broken | broken | broken | held | held |
-| 34 | A write that gets a 4xx has changed nothing. After a 5xx or a broken connection it has landed whole or not at all. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 35 | A push whose `base` isn't the last acknowledged commit gets 409, so two never land on one base, and none gets 409 without a rival. A repeat of the last push gets 200 and changes nothing. | broken | held | held | held | held | held | held | held | held | held | held | held | held |
-| 36 | A push needs no shard to be up. With the store down it gets a clear error (503). | held | held | held | held | held | broken | held | held | broken | held | broken | held | held |
-| 37 | A push may name by `blob` content that is searchable, earlier in the push or at that path. Otherwise it gets 422. Such a push, once acknowledged, has that content, even if its last other copy is deleted meanwhile. | held | held | held | broken, then held | held | held | broken | held | held | held | broken | broken | in part |
-| 38 | An acknowledged push is searchable within 60 seconds, or answers report its lag. Nothing becomes searchable while every gateway is down. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 39 | `lag` counts every readable repository in scope with a push acknowledged over 10 s before the request and not in the snapshot, or held back from a new reader, and names the 100 furthest behind. `seconds` is the oldest such push's age, within a second. | broken | held | held | held | held | broken, then held | held | held | held | held | held | held | held |
-| 40 | `wait=true` answers `searchable: true` only when every later search sees the push or counts its shard as missing. It gives up only after 60 s, or at once for a damaged repository. | broken | held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 41 | Once any answer, or `indexed_commit`, has shown a commit, no later first page on any gateway shows an older one. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 42 | A late replica holds back only the repositories that touch it. A sole replica that is silent for 3 s holds back nothing. | broken | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 43 | A backlog slows pushes by up to 5 s each, and refuses none. A small push never waits for large ones. A large one waits 30 s at most, and then gets 429. | not checked | not checked | not checked | held | held | broken, then held | broken | broken | broken | held | held | broken | not checked |
-| 44 | After faults end, every push becomes searchable, answers are whole, and all replicas return, with no one's help. | held | held | held | broken, then held | broken | held | held | held | held | held | held | held | held |
-| 45 | A deleted repository's name starts empty when it is used again. A renamed one keeps its files and readers, and its old name is absent. | held | broken, then held | held | held | held | held | held | held | held | held | held | held | held |
-| 46 | No result, file, folder, state, or entry in `commits`, `lag`, `damaged`, groups or lists comes from a repository that the caller couldn't read during the request. | broken | held | held | held | held | held | held | held | held | held | held | held | held |
-| 47 | Once a change of access or of a team, a rename or a deletion is answered, it holds on every gateway for every later request, even with an older cursor or snapshot. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held |
-| 48 | A cursor or a snapshot shows only repositories that the caller could read both then and now. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 49 | An unreadable repository looks like an absent one, and adds nothing to any count, reason, hint, suggestion or refusal. It may change `took_ms`, and whether a search reaches its timeout. | held | held | held | broken | held | held | broken | broken | broken | held | broken | held | in part |
-| 50 | Readers whom a repository's own settings add never see a commit that was replaced before. Until the earlier pushes are searchable, its commit is `""` for them and `lag` lists it. Who is new goes by the teams at the change. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 51 | With no such change pending, someone who joins a team that reads a repository sees it at once. One who is held back is told so in `lag`. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 52 | A change that adds readers waits at most 10 s for earlier pushes, and then answers `pending: true`. A removal holds at once. | not checked | broken, then held | held | broken, then held | held | broken, then held | held | held | held | held | held | not checked | not checked |
-| 53 | A wrong, expired or revoked token gets 401 on every gateway, and is never taken as anonymous. A valid one never gets 401. | broken | held | held | held | held | held | held | broken | broken | broken | broken | held | held |
-| 54 | Only the admin writes. A token that can only push reads no code, sees no `readers`, sets no `web_url`, writes only to its owners and names no content that it didn't send. A write is judged by its token when it lands. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 55 | A session's cookie holds no token and only reads. Signing out ends every copy on every gateway. It also ends with its token, a new sign-in, or after 30 days. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 56 | A JWT needs `exp` and a signing key of the JWKS. A withdrawn key stops within 5 minutes, and all do after 16 minutes without the JWKS. | held | held | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 57 | `If-Match` and `If-None-Match` writes land only at that version, and get 412 otherwise. A version never comes back. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 58 | A write whose client has closed its connection never lands on top of one that began afterwards, if the close reached the gateway's machine. | broken | held | held | held | held | held | held | held | held | held | held | held | held |
-| 59 | Only holders of the cluster secret connect to internal ports. Logs hold no query and no login. The local admin token goes to no other server. Only a token's hash is kept. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 60 | `/mcp` reads exactly what its token may, refuses another site's `Origin` (403) and a bad token (401), and says `Complete answer` only when nothing is left out. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | in part | not checked |
-| 61 | A query that is too broad gets 422 `too_broad` with a hint, and is never left to run without limit. | not checked | not checked | not checked | broken | broken | broken | broken | broken | broken | held | broken | broken | not checked |
-| 62 | A query is refused or cut short (`budget`) only for its measured cost. On a healthy cluster that isn't overloaded, any other first page is neither. Under a flood, others' searches may be. | held | held | not checked | broken, then held | held | broken, then held | broken | broken | broken | held | held | in doubt | held on calm cores |
-| 63 | A search or a count is answered by `timeout_ms`, except that a round of calls to shards gets 300 ms, each call to the catalog 2 s (then 503), and a page of over 512 KiB 2 minutes. | broken | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 64 | A caller who has used up their share gets 429, and other callers don't. One caller can fill only half of a gateway's queue and exports. | held | held | held | held | held | broken, then held | held | held | held | held | held | not checked | not checked |
-| 65 | A valid request never gets 400, 401 or 500. 429 and 503 have `Retry-After`, and each refusal has a hint. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 66 | Input past a limit is refused at once, with a hint, and changes nothing. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 67 | Large pages, exports, downloads, files with many definitions and large pushes take bounded memory, and don't get healthy shards called missing. | broken | not checked | not checked | held | held | broken, then held | broken | broken | broken | held | broken | broken | not checked |
-| 68 | At the peak (400 searches and 500 pushes a second) answers come in under a second. Pushes and upkeep yield to ordinary searches, so a burst of pushes doesn't fail them. | not checked | not checked | not checked | broken, then held | held | held | held | not checked | not checked | held | held | not checked | not checked |
-| 69 | `GET status` answers, or gives 503 within 7 s with the members' states. `needed_hosts` names each host that can't be spared. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 70 | `spur verify` compares every stored tree with the shards at one snapshot, and exits 0, 1 (differences or damage) or 2 (shards missing). | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 71 | Stores, logs and etcd stay bounded under steady pushes. Deleted content leaves the shards' disks within a minute (1 MB) to 4 weeks (10 GB), and the store about four hours later. Backups and `set-aside` keep theirs. | not checked | not checked | not checked | held | not checked | held | broken | broken | broken | broken | broken | not checked | not checked |
-| 72 | Any one process may be killed, paused or cut off, one way or both, also the leader or a gateway that feeds. Searches on the other gateways and writes go on. | broken | held | held | broken, then held | held | held | held | held | held | held | held | in doubt | held on calm cores |
-| 73 | Overlapping faults, partitions and the loss of every gateway may stop the service, and never make it wrong. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 74 | Searches go on while two of etcd's three members answer, with or without a leader. One member down costs nothing. With two down, all three must return. | held | held | broken, then held | held | held | held | held | held | held | held | held | held | held |
-| 75 | With the object store down or slow, searches go on and nothing is lost. If every catalog restarts meanwhile, searches wait for the store. | held | held | held | broken | held | held | held | held | held | held | held | held | held |
-| 76 | `spur up` and `spur machine` restart a child that dies, stop on a signal, and have all that they had. | held | not checked | not checked | held | held | held | held | held | held | held | held | held | in part |
-| 77 | A machine that is back within `--rebuild-after` keeps its replicas. After that they are rebuilt elsewhere. Two replicas never share a machine. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 78 | A full etcd stops writes with 503, while searches go on and nothing is lost. A higher quota ends that. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked |
-| 79 | An answered write survives `kill -9` and power loss everywhere, and the loss or rollback of every disk that isn't durable. A process that is behind counts as missing. | held | held | held | broken, then held | held | held | broken | broken | broken | held | held | held | in part |
-| 80 | It also survives the loss or rollback of one etcd member's disk at a time. `--unchecked` may lose writes. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 81 | Any byte of any cache or object may be bad: no answer is wrong, and while one good copy is left it is repaired unasked. An empty, old, foreign or full disk heals. | held | held | broken, then held | broken, then held | broken | held | held | held | broken | held | held | in part | in part |
-| 82 | A cluster whose etcd is empty or older than its store refuses to start, and names `spur recover`. Without `--accept-loss`, that goes on only if no answered write is missing. | held | held | held | held | held | held | held | held | held | held | broken | not checked | in part |
-| 83 | A recovery loses nothing that a catalog's disk had. From the store alone it loses at most the last 5 s, and writes made while the store was down. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 84 | After a recovery, earlier snapshots and cursors get 410. After one with a possible loss, all tokens and sessions end, but not the admin token or JWTs. Old copies of both etcd and the store, put back without `spur recover`, pass for a restart. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 85 | A process that outlives a recovery or a rollback shows nothing of the lost history, and no replaced commit shows again. | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 86 | A backup that exits with 0 is the cluster at one moment, with every write answered before it began. One that fails or is cut short leaves the last one usable. | not checked | not checked | not checked | broken, then held | held | held | held | held | held | held | broken | not checked | held |
-| 87 | Of two copies of a cluster on one store, the later refuses to start, or neither deletes anything. A proxy's answer never passes for the store's. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked |
-| 88 | An earlier release's data opens whole, also if the upgrade is interrupted, and the two releases refuse each other. | held | held | held | held | held | held | held | held | held | held | held | in part | in part |
-| 89 | The command line says on stderr what an answer leaves out, and exits 2 if shards were missing, a repository is damaged or the search stopped early. An export with no closing line is an error. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 90 | The Go client repeats only what is safe: not a deletion, a rename or a push without a base. It follows no redirects. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 91 | Code stays text in the page, a terminal and a spreadsheet. The page never shows a signed-out, partial or cut-off state as complete. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked |
-| 92 | `spur push` indexes exactly `HEAD`, or a folder without its ignored files. A new repository is private, and another source changes neither files nor settings. | not checked | not checked | not checked | broken | held | held | broken | broken | broken | broken | broken | not checked | not checked |
-| 93 | `spur sync` makes public only what anyone can fetch, turns private what closes before it pushes more, and gives no repository another's readers. Over ssh, and for a new repository at an old URL, git alone can't tell. | not checked | not checked | not checked | broken | held | held | held | held | held | held | held | not checked | not checked |
-| 94 | `spur sync` deletes only what it pushed, and nothing if a listing fails, is empty or loses over `--max-delete`. Logins are never logged or stored. A webhook needs its secret, and never makes a repository public. | not checked | not checked | not checked | held | not checked | held | held | held | held | held | held | not checked | not checked |
-| 95 | Each alert can fire, and lag, damage and stale backups show in metrics and status. | not checked | not checked | not checked | broken | broken | not checked | held | held | not checked | not checked | held | not checked | not checked |
+| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to 6f35577e | aa5f140e to 24619ef7 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Every returned line matches the query, at the reported number, with the reported text, and every returned location satisfies the whole query. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held | held |
+| 2 | Each repository is shown at exactly one commit in an answer, and at the same commit in all pages, exports, counts, files and folders at one snapshot. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 3 | A returned location is a file that the reported commit has at that path, with that blob: none left over, none from another commit. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 4 | During a force-push or a large push, however large and however late its shards, a search shows all of the old commit or all of the new one. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 5 | Deleting or rewriting a shared blob in one repository neither hides it from the others nor leaves it behind. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 6 | Identical files are one result, `locations` holds only readable ones that satisfy the query, and `language` is the first one's. | broken | broken | broken | held | held | held | held | held | held | held | held | held | held | held |
+| 7 | `ranges` are sorted byte ranges in `text`, merged where they overlap. A line over 1,024 bytes is cut to a window around its first match, with `offset`, and `truncated` if it goes on. A match on the path alone has no lines. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 8 | With `context` N (at most 100), a line's `before` and `after` hold its neighbours in that same content, each cut to its first 1,024 bytes. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 9 | A result has every matching line up to `max_lines`, and every readable matching location up to `max_locations`. Past either, or past 32 MiB, it is marked `more_lines` or `more_locations`, and the answer has `lines` or `locations`. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 10 | Of more than `max_lines` lines, a result has the best, the same every time: definitions, the phrase, the most terms, whole words, the earliest. | broken | broken | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 11 | The order is repeatable across pages, replicas and `limit`: definitions, file names, whole words, substrings; exact case first; source before tests, vendored and generated; private, then stars, then forks. While an upgrade indexes again, it is by tier alone. | held | held | held | held | held | broken | broken | broken | broken | broken | broken | held | held | held |
+| 12 | Literals, regexes, operators and qualifiers mean what the query language says, on text decoded as it says (BOMs, U+FFFD and `lossy`, CRLF, lines, NUL means binary). | broken | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 13 | `symbol:` returns the defining lines of that name in 16 languages, for a file's first 262,144 definitions. If it may miss more, the answer has `oversized_files`. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 14 | A push's `attributes` decide `is:vendored`, `is:generated`, `is:test` and `lang:` for that path in that repository alone, and a later line without them takes them away. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 15 | `is:fork`, `is:archived`, `repo:` and `org:` follow the repository's settings and name, once a change is answered. | broken | broken, then held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 16 | Every text file up to 100 MiB is searched whole. Binary files, links and larger files are found by path only. A larger one makes a content search partial (`oversized_files`, with the count) if it is readable and the qualifiers allow it. | broken | held | held | broken, then held | held | held | held | held | held | held | held | held | held | held |
+| 17 | An answer that isn't partial has every match in every readable repository in scope, at its snapshot. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held | broken, then held |
+| 18 | `partial` is true exactly when there is a reason, and each reason excuses only its own omission. `limit` needs a full page (`limit` files or 32 MiB) and has a cursor. `budget` has a hint. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 19 | Missing shards are always counted. `shards_missing` is given exactly when `shards.missing` is above 0, and absent files come from no more shards than that. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 20 | A shard is missing only if none of its replicas can answer: it is counted exactly. One lost, paused, added or drained machine causes no partial answer with 2 replicas, nor do two with 3. | broken | in doubt | in doubt | broken | held | broken, then held | broken | broken | broken | broken | broken | broken | held on calm cores | in part |
+| 21 | A search that reaches a gateway as it starts waits for the map, and isn't answered with all shards missing. `/readyz` is 200 only once every shard has answered (any shard, after 2 minutes), and while the catalog answers. | broken | not checked | held | held | held | held | held | held | held | held | held | not checked | not checked | held |
+| 22 | A cursor goes on at the same snapshot with no gap or repeat, on any gateway. `shards_missing` and `budget` stay on later pages. | broken | broken | broken | broken, then held | held | held | held | held | held | held | held | held | held | held |
+| 23 | A snapshot or a cursor lasts at least `--snapshot-age` (5 minutes), and then gets 410. | held | held | held | broken | broken | held | broken | broken | broken | broken | broken | broken | in part | in part |
+| 24 | `commits` covers every repository in the results, and each readable one that `repo:` names. `GET repos/NAME?snapshot=` gives the commit of any other. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 25 | An export has every location and line at one snapshot, and ends with a closing line, without which it failed. A file that loses its last replica midway is marked `more_lines`, with `shards_missing`. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 26 | An export ends after 5 minutes or `timeout_ms`, with `budget` and a cursor. That resumes it with no gap or repeat, within 5 minutes and for an hour in all, also under another leader. Only `budget` doesn't carry over. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 27 | An `exact` count is the number of readable matching locations at its snapshot, and its groups by repository, owner or language are right and add up. A count waits for a paused shard as long as its timeout allows. | broken | broken | held | broken, then held | held | held | held | held | held | held | held | held | held | broken, then held |
+| 28 | An estimate's true number lies between `low` and `high` 99 times in 100. `groups` is given when some may not be listed. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 29 | `GET file` gives the text, or the lines asked for, of the commit at that snapshot, with `Spur-Commit` and `Spur-Blob`. Binary gets 400, oversized 413. A download that fails is broken off, never cut in silence. A file that exists is never 404. | held | held | held | broken, then held | held | held | held | held | held | held | held | held | held | held |
+| 30 | `GET tree` lists exactly a folder's entries at that snapshot, or 5,000 with `truncated`. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 31 | `GET readable` lists exactly the repositories that the caller can read, by name, and `GET repos` all. Only one whose name or access changes meanwhile may be skipped or repeated. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 32 | A damaged repository is left out whole, and named with the reason `damaged`, until a full push. All others stay complete. | held | not checked | not checked | broken, then held | broken | held | held | held | held | held | held | not checked | in part | in part |
+| 33 | An acknowledged push is never lost, and `acknowledged_commit` is always current, also for a push that landed unanswered. | broken | held | held | broken, then held | held | held | broken | broken | broken | broken | broken | held | held | held |
+| 34 | A write that gets a 4xx has changed nothing. After a 5xx or a broken connection it has landed whole or not at all. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 35 | A push whose `base` isn't the last acknowledged commit gets 409, so two never land on one base, and none gets 409 without a rival. A repeat of the last push gets 200 and changes nothing. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 36 | A push needs no shard to be up. With the store down it gets a clear error (503). | held | held | held | held | held | broken | held | held | broken | held | broken | held | held | held |
+| 37 | A push may name by `blob` content that is searchable, earlier in the push or at that path. Otherwise it gets 422. Such a push, once acknowledged, has that content, even if its last other copy is deleted meanwhile. | held | held | held | broken, then held | held | held | broken | held | held | held | broken | broken | in part | in part |
+| 38 | An acknowledged push is searchable within 60 seconds, or answers report its lag. Nothing becomes searchable while every gateway is down. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 39 | `lag` counts every readable repository in scope with a push acknowledged over 10 s before the request and not in the snapshot, or held back from a new reader, and names the 100 furthest behind. `seconds` is the oldest such push's age, within a second. | broken | held | held | held | held | broken, then held | held | held | held | held | held | held | held | held |
+| 40 | `wait=true` answers `searchable: true` only when every later search sees the push or counts its shard as missing. It gives up only after 60 s, or at once for a damaged repository. | broken | held | held | broken, then held | held | held | held | held | held | held | held | held | held | held |
+| 41 | Once any answer, or `indexed_commit`, has shown a commit, no later first page on any gateway shows an older one. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 42 | A late replica holds back only the repositories that touch it. A sole replica that is silent for 3 s holds back nothing. | broken | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | in part |
+| 43 | A backlog slows pushes by up to 5 s each, and refuses none. A small push never waits for large ones. A large one waits 30 s at most, and then gets 429. | not checked | not checked | not checked | held | held | broken, then held | broken | broken | broken | held | held | broken | not checked | not checked |
+| 44 | After faults end, every push becomes searchable, answers are whole, and all replicas return, with no one's help. | held | held | held | broken, then held | broken | held | held | held | held | held | held | held | held | held |
+| 45 | A deleted repository's name starts empty when it is used again. A renamed one keeps its files and readers, and its old name is absent. | held | broken, then held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 46 | No result, file, folder, state, or entry in `commits`, `lag`, `damaged`, groups or lists comes from a repository that the caller couldn't read during the request. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 47 | Once a change of access or of a team, a rename or a deletion is answered, it holds on every gateway for every later request, even with an older cursor or snapshot. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held | broken, then held |
+| 48 | A cursor or a snapshot shows only repositories that the caller could read both then and now. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 49 | An unreadable repository looks like an absent one, and adds nothing to any count, reason, hint, suggestion or refusal. It may change `took_ms`, and whether a search reaches its timeout. | held | held | held | broken | held | held | broken | broken | broken | held | broken | held | in part | broken, then in part |
+| 50 | Readers whom a repository's own settings add never see a commit that was replaced before. Until the earlier pushes are searchable, its commit is `""` for them and `lag` lists it. Who is new goes by the teams at the change. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 51 | With no such change pending, someone who joins a team that reads a repository sees it at once. One who is held back is told so in `lag`. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 52 | A change that adds readers waits at most 10 s for earlier pushes, and then answers `pending: true`. A removal holds at once. | not checked | broken, then held | held | broken, then held | held | broken, then held | held | held | held | held | held | not checked | not checked | not checked |
+| 53 | A wrong, expired or revoked token gets 401 on every gateway, and is never taken as anonymous. A valid one never gets 401. | broken | held | held | held | held | held | held | broken | broken | broken | broken | held | held | held |
+| 54 | Only the admin writes. A token that can only push reads no code, sees no `readers`, sets no `web_url`, writes only to its owners and names no content that it didn't send. A write is judged by its token when it lands. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 55 | A session's cookie holds no token and only reads. Signing out ends every copy on every gateway. It also ends with its token, a new sign-in, or after 30 days. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 56 | A JWT needs `exp` and a signing key of the JWKS. A withdrawn key stops within 5 minutes, and all do after 16 minutes without the JWKS. | held | held | not checked | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 57 | `If-Match` and `If-None-Match` writes land only at that version, and get 412 otherwise. A version never comes back. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 58 | A write whose client has closed its connection never lands on top of one that began afterwards, if the close reached the gateway's machine. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 59 | Only holders of the cluster secret connect to internal ports. Logs hold no query and no login. The local admin token goes to no other server. Only a token's hash is kept. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 60 | `/mcp` reads exactly what its token may, refuses another site's `Origin` (403) and a bad token (401), and says `Complete answer` only when nothing is left out. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | in part | not checked | held |
+| 61 | A query that is too broad gets 422 `too_broad` with a hint, and is never left to run without limit. | not checked | not checked | not checked | broken | broken | broken | broken | broken | broken | held | broken | broken | not checked | in part |
+| 62 | A query is refused or cut short (`budget`) only for its measured cost. On a healthy cluster that isn't overloaded, any other first page is neither. Under a flood, others' searches may be. | held | held | not checked | broken, then held | held | broken, then held | broken | broken | broken | held | held | in doubt | held on calm cores | in part |
+| 63 | A search or a count is answered by `timeout_ms`, except that a round of calls to shards gets 300 ms, each call to the catalog 2 s (then 503), and a page of over 512 KiB 2 minutes. | broken | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 64 | A caller who has used up their share gets 429, and other callers don't. One caller can fill only half of a gateway's queue and exports. | held | held | held | held | held | broken, then held | held | held | held | held | held | not checked | not checked | in part |
+| 65 | A valid request never gets 400, 401 or 500. 429 and 503 have `Retry-After`, and each refusal has a hint. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 66 | Input past a limit is refused at once, with a hint, and changes nothing. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | in part |
+| 67 | Large pages, exports, downloads, files with many definitions and large pushes take bounded memory, and don't get healthy shards called missing. | broken | not checked | not checked | held | held | broken, then held | broken | broken | broken | held | broken | broken | not checked | not checked |
+| 68 | At the peak (400 searches and 500 pushes a second) answers come in under a second. Pushes and upkeep yield to ordinary searches, so a burst of pushes doesn't fail them. | not checked | not checked | not checked | broken, then held | held | held | held | not checked | not checked | held | held | not checked | not checked | not checked |
+| 69 | `GET status` answers, or gives 503 within 7 s with the members' states. `needed_hosts` names each host that can't be spared. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | in part |
+| 70 | `spur verify` compares every stored tree with the shards at one snapshot, and exits 0, 1 (differences or damage) or 2 (shards missing). | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 71 | Stores, logs and etcd stay bounded under steady pushes. Deleted content leaves the shards' disks within a minute (1 MB) to 4 weeks (10 GB), and the store about four hours later. Backups and `set-aside` keep theirs. | not checked | not checked | not checked | held | not checked | held | broken | broken | broken | broken | broken | not checked | not checked | broken, then held |
+| 72 | Any one process may be killed, paused or cut off, one way or both, also the leader or a gateway that feeds. Searches on the other gateways and writes go on. | broken | held | held | broken, then held | held | held | held | held | held | held | held | in doubt | held on calm cores | held |
+| 73 | Overlapping faults, partitions and the loss of every gateway may stop the service, and never make it wrong. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 74 | Searches go on while two of etcd's three members answer, with or without a leader. One member down costs nothing. With two down, all three must return. | held | held | broken, then held | held | held | held | held | held | held | held | held | held | held | held |
+| 75 | With the object store down or slow, searches go on and nothing is lost. If every catalog restarts meanwhile, searches wait for the store. | held | held | held | broken | held | held | held | held | held | held | held | held | held | held |
+| 76 | `spur up` and `spur machine` restart a child that dies, stop on a signal, and have all that they had. | held | not checked | not checked | held | held | held | held | held | held | held | held | held | in part | in part |
+| 77 | A machine that is back within `--rebuild-after` keeps its replicas. After that they are rebuilt elsewhere. Two replicas never share a machine. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 78 | A full etcd stops writes with 503, while searches go on and nothing is lost. A higher quota ends that. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 79 | An answered write survives `kill -9` and power loss everywhere, and the loss or rollback of every disk that isn't durable. A process that is behind counts as missing. | held | held | held | broken, then held | held | held | broken | broken | broken | held | held | held | in part | in part |
+| 80 | It also survives the loss or rollback of one etcd member's disk at a time. `--unchecked` may lose writes. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 81 | Any byte of any cache or object may be bad: no answer is wrong, and while one good copy is left it is repaired unasked. An empty, old, foreign or full disk heals. | held | held | broken, then held | broken, then held | broken | held | held | held | broken | held | held | in part | in part | in part |
+| 82 | A cluster whose etcd is empty or older than its store refuses to start, and names `spur recover`. Without `--accept-loss`, that goes on only if no answered write is missing. | held | held | held | held | held | held | held | held | held | held | broken | not checked | in part | in part |
+| 83 | A recovery loses nothing that a catalog's disk had. From the store alone it loses at most the last 5 s, and writes made while the store was down. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 84 | After a recovery, earlier snapshots and cursors get 410. After one with a possible loss, all tokens and sessions end, but not the admin token or JWTs. Old copies of both etcd and the store, put back without `spur recover`, pass for a restart. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 85 | A process that outlives a recovery or a rollback shows nothing of the lost history, and no replaced commit shows again. | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
+| 86 | A backup that exits with 0 is the cluster at one moment, with every write answered before it began. One that fails or is cut short leaves the last one usable. | not checked | not checked | not checked | broken, then held | held | held | held | held | held | held | broken | not checked | held | held |
+| 87 | Of two copies of a cluster on one store, the later refuses to start, or neither deletes anything. A proxy's answer never passes for the store's. | held | held | held | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 88 | An earlier release's data opens whole, also if the upgrade is interrupted, and the two releases refuse each other. | held | held | held | held | held | held | held | held | held | held | held | in part | in part | in part |
+| 89 | The command line says on stderr what an answer leaves out, and exits 2 if shards were missing, a repository is damaged or the search stopped early. An export with no closing line is an error. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | in part |
+| 90 | The Go client repeats only what is safe: not a deletion, a rename or a push without a base. It follows no redirects. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 91 | Code stays text in the page, a terminal and a spreadsheet. The page never shows a signed-out, partial or cut-off state as complete. | not checked | not checked | not checked | held | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 92 | `spur push` indexes exactly `HEAD`, or a folder without its ignored files. A new repository is private, and another source changes neither files nor settings. | not checked | not checked | not checked | broken | held | held | broken | broken | broken | broken | broken | not checked | not checked | broken, then held |
+| 93 | `spur sync` makes public only what anyone can fetch, turns private what closes before it pushes more, and gives no repository another's readers. Over ssh, and for a new repository at an old URL, git alone can't tell. | not checked | not checked | not checked | broken | held | held | held | held | held | held | held | not checked | not checked | not checked |
+| 94 | `spur sync` deletes only what it pushed, and nothing if a listing fails, is empty or loses over `--max-delete`. Logins are never logged or stored. A webhook needs its secret, and never makes a repository public. | not checked | not checked | not checked | held | not checked | held | held | held | held | held | held | not checked | not checked | not checked |
+| 95 | Each alert can fire, and lag, damage and stale backups show in metrics and status. | not checked | not checked | not checked | broken | broken | not checked | held | held | not checked | not checked | held | not checked | not checked | not checked |
 
 ## The twelfth check
 
@@ -272,3 +273,64 @@ Both were found by reading, shown by a test, and mended in 2d557c11 and 6cfcb984
 | `spur sync --permissions` gives what each host does, sign-in, and the steps of [the company's page](../docs/company.md) | Not checked. The sync's order of writes was only read |
 | Work and time tell nothing of private code | Not checked |
 | Power loss, and partitions on real machines | Not checked here |
+
+## The fourteenth check
+
+This one followed branches and tags, rehearsals, provisional snapshots and the signatures of tiny shards. It ran on four shared cores, and on more for the wide run.
+The recorder gained refs that are pushed, deleted and made again while their repositories change names and readers. Its oracle judges eight ways of selecting them, and each group of a count by ref.
+It caught 140 of 141 planted errors. In a run with splits it doesn't judge what an answer with missing shards leaves out.
+
+An *eager* build rehearsed the changes of any repository with one file for each shard, and its leader answered provisionally however near the witnesses were.
+Eight runs had `spur-lab check` in place of the recorder's readers, and their reads are its pages. The known issues weren't run.
+
+| What was tried | Commits | Seeds | Result |
+|---|---|---|---|
+| Partitions and overlapping faults, before refs could be searched. The second was eager | aa5f140e, b0473d17 | 58101, 58102 | Held |
+| Refs under overlapping faults, and then eagerly with pending pushes and a split from 12 shards to 24 | d2de991e with the coming b37bb69d | 58201, 58202 | Held |
+| Refs with 81 damaged objects and shards that were away past the horizons; and with three recoveries, uneven weights and `spur weigh` | 182ef424 | 58203, 58204 | Held |
+| One fault at a time | bd992b23 | 58206 | No other gateway failed a search or lacked a shard |
+| `spur-lab check` with refs, eager but for the fourth seed | bd992b23, 31bd675b | 58205, 58207 to 58210 | Seed 58207 ran twice, and had one wrong count each time |
+| The same, all eager, after the fix. They had about 5,500 counts | 2ec58ae4, e3eb4b9c | 58302, 58303, 58404 | Held |
+| 192 shards on 96 processes, whose twins paused together all the time while gateways failed | 82632d87 | 58301 | Held |
+| **The last set:** refs under partitions, a split, pending pushes and overlapping faults | ebb582b8, e3eb4b9c, 24619ef7 | 58401 to 58403, 58405 | Held. While bundles were unreadable and a gateway was dead, 39 answers lacked a shard whose replica had no fault. They said so, and weren't traced |
+
+These set cases aren't in the totals.
+
+| Case | Commits | Result |
+|---|---|---|
+| 7,500 random queries of tiny shards, with case folding, Unicode, regexes and paths, by four callers and at older snapshots | b0473d17, ebb582b8 | Every answer equalled that of 42a7b6e1. 2,988 had results |
+| Data of all four releases, with pushes pending, opened under kills, and backups of the three that could make one | bd992b23, ebb582b8 | Whole, and each then took a ref |
+| A hidden ref against an absent one in 12 kinds of request, 18 awkward names, 280 racing new refs, and a backup with refs | bd992b23, ebb582b8 | Held |
+
+### New bugs of the fourteenth
+
+- [A rehearsed step hid files from earlier searches.](bugs/rehearsed-step-hid-files-from-earlier-searches.md) In the count whose record was kept, a ref had three of its four files, while its reader's removal was landing.
+  A search would have been excused then, and only the rule for counts was strict enough. The fix has a test that fails without it, but that count was never replayed, so only the clean runs afterwards tie the two together.
+- **Old refs turned public with a new history.** After `git init` in a project's place, `spur push --repo NAME --public` published the private tags of the history that was thrown away. So did `--public` after a history was cleaned. e3eb4b9c mended both.
+- [A hint named a lost repository's refs.](bugs/hint-named-a-lost-repositorys-refs.md)
+- **Deleted text stayed over two minutes** on a shard of 1 MB that got a push every 3 s. Since ebb582b8 it goes within 30 s.
+
+Another reader found that a ref search told which owners exist, which 5f117160 mended. This check had missed that.
+
+**Mistakes of the check itself.** Seed 58202 first failed because the recorder still expected 12 shards, and in 58205 the faults began before the checker had its tokens, so it read nothing.
+The first comparison of tiny shards asked for too long a timeout and compared only refusals. The first case of the releases asked for too few locations.
+One case expected a grant to wait for shards that were all paused, which hold nothing back. Another's bound on the store's size was too low to tell deleted text from checkpoints, and a smaller case replaced it.
+The first run of 58207 also blamed Spur for a ref that the checker confused with one in another case, and its record wasn't kept.
+
+### New promises of the fourteenth
+
+| Promise | Result |
+|---|---|
+| The promises of matches, pushes and access hold for each ref, across renames, deletions, splits, recoveries and backups | Held, but for the bugs above |
+| A query without `ref:` shows no ref, in results, lag or commits | Held |
+| A count by ref gives a zero only to what was searched | 17 of 1,429 groups had no commit yet. 8039509b leaves those out |
+| A provisional snapshot shows nothing that a later answer would withhold | Held |
+| Twins that are given up on early are counted as missing | Held. The time wasn't measured |
+| Weights and `spur weigh` change no answer | Held. Where the shards went wasn't checked |
+| A fork in a clone's place reaches no reader | Only read |
+| Warm replicas, stuttering owners, rehearsed pushes, refs in `spur sync`, and what time tells of private code | Not checked |
+
+### Tests that were changed
+
+The tests that 42a7b6e1 had are as strict as before, with three exceptions. The test of a trickle now expects two runs where it expected one, which is the new policy, and is as exact.
+The test of a huge repository's step now rehearses it first, with a quarter of the slack. Half of the seeds of the test of locations from later trees now have refs, so their earlier histories are no longer played.
