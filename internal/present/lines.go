@@ -16,6 +16,8 @@ type LineCount struct {
 	Total  LineTally
 	by     string
 	groups map[string]LineTally
+	// mayLackRefs says that some refs without a match may not be among the groups.
+	mayLackRefs bool
 }
 
 // LineTally is the matching lines of a group, and the files that hold them or match by their path.
@@ -62,6 +64,7 @@ func (c *LineCount) AddRefsWithoutMatch(ctx context.Context, spur *client.Client
 	if err != nil {
 		return err
 	}
+	c.mayLackRefs = !counted.Exact || slices.Contains(counted.PartialReasons, api.ReasonGroups)
 	for _, group := range counted.Groups {
 		if _, hasMatch := c.groups[group.Name]; !hasMatch {
 			c.groups[group.Name] = LineTally{Name: group.Name}
@@ -76,9 +79,8 @@ func (c *LineCount) Largest(limit int, done *api.ExportDone) ([]LineTally, Cover
 		return cmp.Or(b.Lines-a.Lines, strings.Compare(a.Name, b.Name))
 	})
 	covered := OfExport(done)
-	if len(groups) > limit {
-		groups = groups[:limit]
+	if len(groups) > limit || c.mayLackRefs {
 		covered.Reasons = append(covered.Reasons, api.ReasonGroups)
 	}
-	return groups, covered
+	return groups[:min(len(groups), limit)], covered
 }
