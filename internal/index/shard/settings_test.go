@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func (w *world) rehearse(word access.Word, repos ...uint32) {
@@ -79,6 +80,21 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 	for _, word := range []access.Word{public, access.Private(1)} {
 		require.Less(t, allocatedFor(unlessShort(rehearsedPush/2, maxLooseEvents), word), allocatedFor(2, word)+slack)
 	}
+}
+
+func TestPublishingIsAShortStepThoughAccessChangedSinceItWasStaged(t *testing.T) {
+	knownbug.Expect(t, "a huge step that wasn't rehearsed holds up its shards, which can then be missing")
+	allocatedFor := func(count int) uint64 {
+		w := newWorld(t, 1)
+		w.push(1, filesOfEveryRole(2, "old"))
+		p := w.newPush(1, numbered(count, "new"))
+		w.stage(p, p.ops)
+		require.NoError(t, w.shards[0].RehearsePublication(t.Context(), p.Seq))
+		w.setWord(1, access.Private(1))
+		return w.allocatedByStep(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	}
+	const slack = 1 << 17
+	require.Less(t, allocatedFor(rehearsedPush), allocatedFor(2)+slack)
 }
 
 // A file that is removed in between may be a secret that had to go before the repository was made public.
