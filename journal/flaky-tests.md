@@ -159,3 +159,7 @@ We suspected the faster shard. But in one run side by side, its questions took 1
 ## An oracle that asked for a replaced checkpoint
 
 Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have random names, so a seed doesn't fix which one a copy lacks. The oracle required every held object, even the parts of a replaced checkpoint, which nothing needs and which the catalog excuses on purpose. It now leaves out those parts alone. A second model read the change, and had the files that are kept for healing named in it.
+
+## Thirty files hold "0 files"
+
+`TestPage/a_sure_suggestion` failed once in a whole run. It waited for a heading that says "0 files", which the earlier page's "First 30 files" already did. So it went on too early, and the search that was still under way took the suggestion that its proxy held for the next one. Each suggestion now has its own proxy, and no phrase in any test of the page matches the end of a number. The cause was found by reading, and not reproduced.

@@ -35,3 +35,12 @@ The method is the same, with seeds 21 and 22, on a quiet host. 1b70382's `spur-l
 | eac52b14 | 11, 11, 9 | 53, 54, 48 | 0.18, 0.15, 0.13 | 0.44, 0.39, 0.33 | 897, 927, 880 |
 
 With seeds 31 and 32, d95aab68 had a search p99 of 69, 50 and 48 ms against 1b70382's 117, 93 and 59, and acknowledged in 0.13 to 0.18 s against 1.3 to 10. The host was busy in the first pair.
+
+## From 42a7b6e1 to ebb582b8
+
+The method is the same, with seeds 41 and 42 and four runs of each. The cores waited for other tenants for 15, 9, 6 and 4 s in the older commit's runs, and for 10, 4, 1 and 2 s in the newer one's, which favours it.
+
+| Commit | Search p50, ms | Search p99, ms | Acknowledged p99, s | Searchable p99, s | CPU of a whole run, s |
+|---|---|---|---|---|---|
+| 42a7b6e1 | 15, 12, 12, 11 | 70, 57, 67, 55 | 0.23, 0.18, 0.20, 0.18 | 0.59, 0.50, 0.55, 0.52 | 989, 937, 929, 898 |
+| ebb582b8 | 12, 10, 9, 9 | 63, 48, 44, 46 | 0.20, 0.12, 0.13, 0.14 | 0.51, 0.32, 0.33, 0.34 | 916, 897, 863, 868 |
