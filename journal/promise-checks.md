@@ -18,7 +18,7 @@ Every node was its own process. They were killed, paused, cut off, and given old
 | c76b20a, then 99d088a | 13 | 290 | 71,726 | 36,026 writes | Nothing in the records, and no new bug |
 | Seven, from bc0f07d to d18afee | 26 | 537 | 92,534 | 46,258 writes | No loss, leak or wrong answer. On overloaded cores, 20 cheap searches ended with `budget` and two counts got 503. Set cases found two bugs, since mended. [The details](#the-twelfth-check) |
 | Five, from 5e0b4b27 to 6f35577e | 23 | 625 | 137,637 | 59,612 writes | No loss, leak or wrong answer. One run on overloaded cores had 62 searches with `budget`, two counts with 503 and one needless gap. Reading found two bugs, since mended. [The details](#the-thirteenth-check) |
-| Ten, from aa5f140e to 24619ef7 | 21 | 570 | 86,938 | over 36,757 writes | Two exact counts that were wrong, in a build that rehearsed nearly every change of access. Reading and set cases found two leaks and deleted text that stayed too long. All have fixes. [The details](#the-fourteenth-check) |
+| Eleven, from aa5f140e to 24619ef7 | 21 | 570 | 86,938 | over 36,757 writes | Two exact counts that were wrong, in a build that rehearsed nearly every change of access. Reading and set cases found two leaks and deleted text that stayed too long. All have fixes. [The details](#the-fourteenth-check) |
 
 In the second check, some answers lacked a shard that had a sound replica: 12 on overloaded cores, 108 during recoveries, and 11 under faults of a gateway or the store. They were counted as missing, and weren't traced.
 In the third, 467 did during recoveries and 16 under a lossy or slow gateway, and none in 27 single faults. It never had free cores, and 13 cheap first pages ended with `budget`; no control was run.
@@ -278,10 +278,10 @@ Both were found by reading, shown by a test, and mended in 2d557c11 and 6cfcb984
 
 This one followed branches and tags, rehearsals, provisional snapshots and the signatures of tiny shards. It ran on four shared cores, and on more for the wide run.
 The recorder gained refs that are pushed, deleted and made again while their repositories change names and readers. Its oracle judges eight ways of selecting them, and each group of a count by ref.
-It caught 140 of 141 planted errors. In a run with splits it doesn't judge what an answer with missing shards leaves out.
+It caught 125 of 126 planted errors. In a run with splits it doesn't judge what an answer with missing shards leaves out.
 
 An *eager* build rehearsed the changes of any repository with one file for each shard, and its leader answered provisionally however near the witnesses were.
-Eight runs had `spur-lab check` in place of the recorder's readers, and their reads are its pages. The known issues weren't run.
+Nine runs had `spur-lab check` in place of the recorder's readers, and their reads are its pages. The known issues weren't run.
 
 | What was tried | Commits | Seeds | Result |
 |---|---|---|---|
