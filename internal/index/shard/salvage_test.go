@@ -67,9 +67,11 @@ func TestWhatASalvageKeptGoesWithTheHorizon(t *testing.T) {
 // The trees are those of a later epoch than the checkpoint's, and the replica merges before it replays the log.
 func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing.T) {
 	t.Parallel()
-	for seed := range unlessShort[uint64](8, 2) {
+	seeds := unlessShort[uint64](8, 2)
+	for round := range 2 * seeds {
+		seed := round % seeds
 		h := oneShardHistory(t, seed)
-		h.hasRefs = seed%2 == 1
+		h.hasRefs = round >= seeds
 		for range 25 {
 			h.step()
 		}
