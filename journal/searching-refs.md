@@ -38,3 +38,14 @@ each of 10,000 names. A query may have 32 wildcards, counted once for branches a
 
 The random histories of `internal/index/shard` have seeds with refs and reused ids. They compare searches, cursors and digests with the model across
 restarts, splits and relocation, and compare charges with those of shards that hold only what the caller can read.
+
+## An ordinary search beside refs
+
+Go's source tree (11,478 files) was a private repository on 16 shards in one process, on idle cores. It had no tags at 24619ef7, and 256 at 9ee5690e, whose shards are the same. Each tag changed 40 more files. A reader searched for 3,000 of its words, one at a time, from 8 s after the import. Both found the same number of results, and there were three runs of each, in turn.
+
+| | p50, ms | p99, ms | The shard process's CPU for each search, ms |
+|---|---|---|---|
+| No tags | 3.9, 4.0, 4.2 | 9.2, 7.5, 7.4 | 2.3, 2.5, 2.5 |
+| 256 tags | 4.8, 4.6, 4.1 | 9.1, 8.3, 7.4 | 6.3, 6.0, 5.5 |
+
+The waits are close, and the CPU is not. The method is flawed: the merges of 2.9 million new locations may still have been running, and count as CPU. So the aim of 10% isn't shown.
