@@ -163,3 +163,7 @@ Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have ra
 ## Thirty files hold "0 files"
 
 `TestPage/a_sure_suggestion` failed once in a whole run. It waited for a heading that says "0 files", which the earlier page's "First 30 files" already did. So it went on too early, and the search that was still under way took the suggestion that its proxy held for the next one. Each suggestion now has its own proxy, and no phrase in any test of the page matches the end of a number. The cause was found by reading, and not reproduced.
+
+## Two events at one instant
+
+`TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore` failed in 79 of 1,800 runs. On its fake clock, etcd was lost at 4 s, and the check also ended at exactly 4 s. If the check went first, the push rightly landed, and the test wanted an error. The loss now comes at 3.5 s, which is during the check as the name says. Its assertions are unchanged, and it passed 2,400 runs.

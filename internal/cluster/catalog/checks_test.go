@@ -163,7 +163,8 @@ func TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore(t *testing.T) 
 		c.report()
 		c.pinObjects()
 		c.storeDelay.Store(int64(2 * time.Second))
-		const lostAt = answerWithin + time.Second
+		// That is after the leader's first answer, and before the check's two requests have ended.
+		const lostAt = answerWithin + time.Second/2
 		time.AfterFunc(lostAt, func() { c.members[0].toLog.set(true) })
 		defer c.members[0].toLog.set(false)
 		ctx, cancel := context.WithTimeout(t.Context(), lostAt+answerWithin+refusalTime)
