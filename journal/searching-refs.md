@@ -49,3 +49,12 @@ Go's source tree (11,478 files) was a private repository on 16 shards in one pro
 | 256 tags | 4.8, 4.6, 4.1 | 9.1, 8.3, 7.4 | 6.3, 6.0, 5.5 |
 
 The waits are close, and the CPU is not. The method is flawed: the merges of 2.9 million new locations may still have been running, and count as CPU. So the aim of 10% isn't shown.
+
+With 70 s between the import and the searches, the shards were idle before they began. Other tenants slowed the first run with tags and the second without, and a little the second with tags.
+
+| | p50, ms | p99, ms | CPU for each search, ms |
+|---|---|---|---|
+| No tags (9ee5690e) | 3.6, 5.0, 4.4 | 6.8, 10.9, 7.4 | 1.8, 2.3, 2.0 |
+| 256 tags (9d5eca12) | 8.8, 4.6, 4.0 | 20.9, 7.2, 6.9 | 3.4, 2.3, 2.1 |
+
+So most of the gap was work left from the import. The one quiet run with tags took 5 to 16% more CPU than the two quiet ones without, which still doesn't settle it.
