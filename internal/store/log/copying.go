@@ -32,7 +32,7 @@ type sealedEnd struct {
 
 // transact runs a transaction that writes.
 func (l *Etcd) transact(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, l, hedging{delay: hedgeOf(txn), repeat: true}, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	return askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(member).Txn(ctx, txn)
 	})
 }
@@ -47,7 +47,7 @@ func (l *Etcd) claim(ctx context.Context) error {
 
 func (l *Etcd) readTarget(ctx context.Context) (target, error) {
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(claimKey, nil), read(copiedKey, nil), read(headKey, nil)}}
-	return ask(ctx, l, hedging{delay: readHedge}, func(ctx context.Context, member *grpc.ClientConn) (target, error) {
+	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (target, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return target{}, err

@@ -43,7 +43,7 @@ func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 
 // Head returns the newest position.
 func (l *Etcd) Head(ctx context.Context) (Position, error) {
-	head, err := ask(ctx, l, hedging{delay: readHedge}, func(ctx context.Context, member *grpc.ClientConn) (Position, error) {
+	head, err := askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (Position, error) {
 		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: headKey, RangeEnd: headEnd})
 		if err != nil {
 			return Position{}, err
@@ -80,7 +80,7 @@ func (l *Etcd) readAgreed(ctx context.Context, keys ...[]byte) ([][]*mvccpb.KeyV
 		txn.Success = append(txn.Success, read(key, nil))
 	}
 	values := newVotes(len(l.members))
-	return ask(ctx, l, hedging{delay: readHedge}, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
+	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return nil, err
@@ -107,7 +107,7 @@ func valueOf(found []*mvccpb.KeyValue) []byte {
 // Read returns a page of entries.
 func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
 	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: l.page.entries()}
-	entries, err := ask(ctx, l, hedging{delay: 2 * readHedge}, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
+	entries, err := askToRead(ctx, l, pageHedge, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
 		response, err := pb.NewKVClient(member).Range(ctx, request)
 		if err != nil {
 			return nil, err
@@ -154,7 +154,7 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 		txn.Success = append(txn.Success, put(anchorKey, anchor))
 	}
 	var attempts atomic.Int32
-	response, err := ask(ctx, l, hedging{delay: hedgeOf(txn), repeat: true}, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	response, err := askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		attempts.Add(1)
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
@@ -222,7 +222,7 @@ func read(key, end []byte) *pb.RequestOp {
 // etcd's history, without which deleted keys keep their space.
 func (l *Etcd) Trim(ctx context.Context, through uint64) error {
 	entries := &pb.DeleteRangeRequest{Key: entryKey(0), RangeEnd: entryKey(min(through, math.MaxUint64-1) + 1)}
-	_, err := ask(ctx, l, hedging{delay: writeHedge, repeat: true}, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
+	_, err := askToWrite(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
 		client := pb.NewKVClient(member)
 		deleted, err := client.DeleteRange(ctx, entries)
 		if err != nil {

@@ -71,7 +71,7 @@ func (f *follower) readPage(ctx context.Context) (page, error) {
 	after := f.at
 	first, count := after.Epoch+1, uint64(f.log.page.entries())
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, headEnd), read(entryKey(first), entryKey(first+count))}}
-	return ask(ctx, f.log, hedging{delay: 2 * readHedge}, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
+	return askToRead(ctx, f.log, pageHedge, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return page{}, err

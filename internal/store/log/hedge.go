@@ -17,6 +17,8 @@ import (
 const (
 	// readHedge is above a healthy read's p99, and is all that a silent member costs.
 	readHedge = 50 * time.Millisecond
+	// pageHedge is for reading a page of entries, which is larger.
+	pageHedge = 2 * readHedge
 	// writeHedge leaves time for an fsync, since a repeated write doubles etcd's work.
 	writeHedge = 200 * time.Millisecond
 	// retryPause spaces out attempts once every member has refused one.
@@ -31,24 +33,28 @@ func hedgeOf(txn *pb.TxnRequest) time.Duration {
 	return writeHedge * time.Duration(1+proto.Size(txn)/bytesPerHedge)
 }
 
-// hedging says what a call does while it has no answer.
-type hedging struct {
-	// delay is how long it waits before it asks the next member too.
-	delay time.Duration
-	// repeat also asks a member again that hasn't answered yet. A write needs that, since one that was passed to a
-	// dead leader is never answered. A member asks a new leader about a read by itself, so copies would only add to its work.
-	repeat bool
+// memberCall is one attempt at a request, on one member.
+type memberCall[T any] func(ctx context.Context, member *grpc.ClientConn) (T, error)
+
+// askToRead asks one more member after each delay, and never one that has yet to answer.
+// A member asks a new leader about a read by itself, so copies would only add to its work.
+func askToRead[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt memberCall[T]) (T, error) {
+	return ask(ctx, l, hedge.Policy{Delay: delay}, attempt)
+}
+
+// askToWrite also asks a member again that has yet to answer, since a write that was passed to a dead leader is never answered.
+func askToWrite[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt memberCall[T]) (T, error) {
+	return ask(ctx, l, hedge.Policy{Delay: delay, Repeat: true}, attempt)
 }
 
 // ask returns the first success of attempt on any member.
 //
 // etcd keeps no checksums of values, so one member may hold a bad one. An attempt checks what it
 // has read, and its finding that the log is damaged, forked or trimmed stands only if a majority makes one.
-func ask[T any](ctx context.Context, l *Etcd, how hedging, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+func ask[T any](ctx context.Context, l *Etcd, policy hedge.Policy, attempt memberCall[T]) (T, error) {
 	findings := newVotes(len(l.members))
-	policy := hedge.Policy{
-		Peers: len(l.members), Favourite: &l.preferred, Delay: how.delay, Pause: retryPause, Limit: callLimit, Repeat: how.repeat, Final: isFinal,
-	}
+	policy.Peers, policy.Favourite = len(l.members), &l.preferred
+	policy.Pause, policy.Limit, policy.Final = retryPause, callLimit, isFinal
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) {
 		value, err := attempt(ctx, l.members[member])
 		if isFinding(err) && !findings.add(member, "") {
