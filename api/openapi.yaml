@@ -163,6 +163,7 @@ paths:
       summary: A page of the repositories that the caller can read
       parameters:
         - {name: owner, in: query, schema: {type: string}}
+        - {name: prefix, in: query, description: "The start of the whole name, in any case", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: cursor, in: query, schema: {type: string}}
       responses:

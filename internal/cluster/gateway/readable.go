@@ -20,7 +20,7 @@ func (s *Server) listReadable(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	req := &wire.ListReadableRequest{Credentials: c.who.Credentials(), Owner: owner, Limit: uint32(limit)}
+	req := &wire.ListReadableRequest{Credentials: c.who.Credentials(), Owner: owner, Prefix: p.Get("prefix"), Limit: uint32(limit)}
 	err := parsePlace(p.Get("cursor"), req)
 	if err != nil || limit < 0 || limit > limits.RepoPage {
 		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
@@ -28,6 +28,9 @@ func (s *Server) listReadable(c *call) error {
 	}
 	if owner != "" && (strings.Contains(owner, "/") || limits.CheckRepoName(owner+"/r") != nil) {
 		return api.Errorf(api.CodeInvalidRequest, "Give the first part of a repository's name, as acme for acme/api.", "%.80q is not an owner", owner)
+	}
+	if err := limits.CheckName("prefix", req.Prefix); err != nil && req.Prefix != "" {
+		return err
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()

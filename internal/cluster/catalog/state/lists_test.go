@@ -83,6 +83,37 @@ func TestARenamedRepositoryKeepsItsPlaceInTheReadableList(t *testing.T) {
 	require.Equal(t, []string{"o/d", "o/z"}, rest(), "the old names are gone, and the list goes on by the new ones")
 }
 
+func TestAPrefixListsOnlyReadableNames(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("web/Gin", "user:ann"), setReaders("web/git", "user:bob"), setReaders("web/go", "user:ann"), setReaders("west/a", "user:ann"))
+	list := func(owner, prefix string) (names []string) {
+		for req := (&wire.ListReadableRequest{Owner: owner, Prefix: prefix, Limit: 1}); ; {
+			page := h.readablePage("ann", req, dawn)
+			for _, repo := range page.Repos {
+				names = append(names, repo.Name)
+			}
+			if len(page.Last) == 0 {
+				return names
+			}
+			req.After = page.Last
+		}
+	}
+	check := func() {
+		require.Equal(t, []string{"web/Gin", "web/go", "west/a"}, list("", "WE"))
+		require.Equal(t, []string{"web/Gin"}, list("", "web/gi"))
+		require.Equal(t, []string{"web/Gin"}, list("web", "web/gin"))
+		require.Equal(t, []string{"web/Gin", "web/go"}, list("web", "w"))
+		require.Empty(t, list("", "web/git"))
+		require.Empty(t, list("west", "web/"))
+	}
+	check()
+	// With this many, the names are walked, where before her repositories were sorted.
+	for i := range 20 {
+		h.write(&wire.Batch{}, setReaders(fmt.Sprint("other/", i), "user:ann"))
+	}
+	check()
+}
+
 func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
 	const repos = 40
 	readers := []string{"user:ann"}

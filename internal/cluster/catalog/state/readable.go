@@ -27,7 +27,8 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	}
 	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))
-	repos := list.readableAfter(req.Owner, req.After, limit+1)
+	from, to := listedNames(req)
+	repos := list.readableBetween(req.Owner, from, to, limit+1)
 	rowOf := v.briefRepo
 	if who.admin {
 		rowOf = v.Repo
@@ -49,6 +50,24 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	return resp, nil
 }
 
+// listedNames returns the range of the names' keys that have a request's owner and prefix, and follow its last page. It may be empty.
+func listedNames(req *wire.ListReadableRequest) (from, to key) {
+	prefix := strings.ToLower(req.Prefix)
+	if req.Owner != "" {
+		owned := strings.ToLower(req.Owner) + "/"
+		if strings.HasPrefix(owned, prefix) {
+			prefix = owned
+		} else if !strings.HasPrefix(prefix, owned) {
+			return nil, nil
+		}
+	}
+	names := in(tableName).raw([]byte(prefix))
+	if bytes.Compare(names, req.After) <= 0 {
+		return key(req.After).raw([]byte{0}), names.end()
+	}
+	return names, names.end()
+}
+
 // listing finds a caller's repositories by their rows at the epoch that orders a list.
 type listing struct {
 	*scope
@@ -58,22 +77,14 @@ type listing struct {
 
 func (s listing) includes(repo uint32) bool { return s.mayRead(repo) && s.visible.mayKnow(repo) }
 
-// listGrowth is how many times more rows each try of readableAfter may read than the last.
+// listGrowth is how many times more rows each try of readableBetween may read than the last.
 const listGrowth = 4
 
-// readableAfter returns the first readable repositories whose names' keys follow a key: as many as are wanted, or more, or all.
+// readableBetween returns the first readable repositories whose names' keys are in a range: as many as are wanted, or more, or all.
 //
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
-func (s listing) readableAfter(owner string, after key, wanted int) []*wire.Repo {
-	names := in(tableName)
-	if owner != "" {
-		names = names.raw([]byte(strings.ToLower(owner) + "/"))
-	}
-	from, to := names, names.end()
-	if bytes.Compare(from, after) <= 0 {
-		from = after.raw([]byte{0})
-	}
+func (s listing) readableBetween(owner string, from, to key, wanted int) []*wire.Repo {
 	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
