@@ -5,7 +5,11 @@ import "bytes"
 // heredocs are those that were opened on the current line. Their bodies begin on the next.
 type heredocs struct {
 	terminators [4][]byte
-	count       int
+	// isVerbatim marks those whose bodies hold no code.
+	isVerbatim [4]bool
+	count      int
+	// lastEnd is the end of the last body that was passed.
+	lastEnd int
 }
 
 // openHeredoc reads the terminator that stands at i, bare or in quotes, and returns its end.
@@ -19,6 +23,7 @@ func (l *lexer) openHeredoc(i int) int {
 	}
 	if len(terminator) > 0 && l.heredocs.count < len(l.heredocs.terminators) {
 		l.heredocs.terminators[l.heredocs.count] = terminator
+		l.heredocs.isVerbatim[l.heredocs.count] = quote == '\'' || l.grammar == Shell && (quote == '"' || l.at(i-1) == '\\')
 		l.heredocs.count++
 	}
 	return end
@@ -26,7 +31,8 @@ func (l *lexer) openHeredoc(i int) int {
 
 // pastHeredocs returns the end of the bodies that begin at i.
 func (l *lexer) pastHeredocs(i int) int {
-	for _, terminator := range l.heredocs.terminators[:l.heredocs.count] {
+	for n, terminator := range l.heredocs.terminators[:l.heredocs.count] {
+		body := i
 		for i < len(l.text) {
 			start, end := l.pastBlanks(i), l.lineEnd(i)
 			rest, found := bytes.CutPrefix(l.text[start:end], terminator)
@@ -40,8 +46,11 @@ func (l *lexer) pastHeredocs(i int) int {
 				break
 			}
 		}
+		if l.names != nil && !l.heredocs.isVerbatim[n] {
+			l.names.readHeredoc(body, i)
+		}
 	}
-	l.heredocs.count = 0
+	l.heredocs.count, l.heredocs.lastEnd = 0, i
 	return i
 }
 

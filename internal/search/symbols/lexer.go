@@ -47,6 +47,23 @@ type lexer struct {
 	nesting      int // how deep the recursion is, through scopes and through code within strings
 	heredocs     heredocs
 	conditionals conditionals
+	// names is set if the code within strings and directives is wanted too.
+	names *nameReader
+}
+
+func newLexer(g Grammar, text []byte) *lexer {
+	return &lexer{grammar: g, classes: &byteClasses[g], text: text}
+}
+
+// readCode calls read at the start of the text's code, or of each script of a component.
+func (l *lexer) readCode(read func()) {
+	if l.grammar == Component {
+		l.grammar = JavaScript
+		eachScript(l, func(*lexer) { read() })
+	} else {
+		l.begin()
+		read()
+	}
 }
 
 // byteClass says what a byte may begin. Loops compare classes, so their order matters.

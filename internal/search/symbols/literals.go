@@ -33,6 +33,7 @@ type quoting struct {
 	interpolation string // what begins code within the string; it ends in a bracket
 	raw           bool   // a backslash escapes nothing
 	oneLine       bool   // a newline ends the string, so that a stray quote hides little
+	expands       expansion
 }
 
 // pastString returns the end of a string whose contents begin at i.
@@ -42,7 +43,14 @@ func (l *lexer) pastString(i int, q quoting) int {
 	if q.interpolation != "" {
 		interpolation = q.interpolation[0]
 	}
+	expands := l.names != nil && q.expands != noExpansion
 	for open := 1; i < len(text); i++ {
+		if expands {
+			if end := l.names.pastExpansion(i, q.expands); end > i {
+				i = end - 1
+				continue
+			}
+		}
 		c := text[i]
 		switch {
 		case c != closer && c != interpolation && c != '\\' && c != '\n' && c != q.nests:
@@ -85,6 +93,9 @@ func (l *lexer) pastInterpolation(i int) int {
 		case closing:
 			open--
 		}
+		if l.names != nil {
+			l.names.readToken()
+		}
 	}
 	l.nesting--
 	end := l.end
@@ -113,8 +124,12 @@ func (l *lexer) pastTripleQuoted(i int, q quoting) int {
 
 func (l *lexer) pastDoubleQuoted(i int) int {
 	triple := l.hasAt(i, `"""`)
-	q := quoting{closer: `"`, oneLine: !triple}
+	q := quoting{closer: `"`, oneLine: !triple, expands: expansions[l.grammar]}
 	switch l.grammar {
+	case Python:
+		if l.names != nil && l.names.opensFormattedString(i) {
+			q.expands = pythonFields
+		}
 	case C:
 		if l.at(i-1) == 'R' && (!l.isWordAt(i-2) || strings.IndexByte("8uUL", l.at(i-2)) >= 0) {
 			return l.pastRawC(i)
@@ -129,7 +144,7 @@ func (l *lexer) pastDoubleQuoted(i int) int {
 	case Scala:
 		q.raw = triple
 		if l.isWordAt(i - 1) {
-			q.interpolation = "${"
+			q.interpolation, q.expands = "${", dollarNames
 		}
 	case Swift:
 		if l.at(i-1) == '#' {
@@ -218,8 +233,11 @@ func (l *lexer) pastSingleQuoted(i int) int {
 			return i + 1
 		}
 	case Python:
+		if l.names != nil && l.names.opensFormattedString(i) {
+			q.expands = pythonFields
+		}
 		if l.hasAt(i, "'''") {
-			return l.pastString(i+3, quoting{closer: "'''"})
+			return l.pastString(i+3, quoting{closer: "'''", expands: q.expands})
 		}
 	case Ruby, PHP:
 		q.oneLine = false
@@ -230,8 +248,12 @@ func (l *lexer) pastSingleQuoted(i int) int {
 }
 
 func (l *lexer) backquoteAt(i int) (kind byte, end int) {
-	q := quoting{closer: "`"}
+	q := quoting{closer: "`", expands: expansions[l.grammar]}
 	switch l.grammar {
+	case Shell:
+		if l.names != nil {
+			return literal, l.names.pastShellBackquotes(i)
+		}
 	case Go:
 		return literal, l.past(i+1, "`")
 	case JavaScript:

@@ -66,14 +66,8 @@ func IsModuleOf(g Grammar, path []byte, matches func(name []byte) bool) bool {
 // next. It reads the text once, as far as it is asked to. A scope that is nested too deeply is left out.
 func OwnersOf(g Grammar, text []byte, definitions []Definition) iter.Seq2[int, Owners] {
 	return func(yield func(int, Owners) bool) {
-		w := ownerWalk{lexer: &lexer{grammar: g, classes: &byteClasses[g], text: text}, definitions: definitions, yield: yield}
-		if g == Component {
-			w.grammar = JavaScript
-			eachScript(w.lexer, func(*lexer) { w.read() })
-		} else {
-			w.begin()
-			w.read()
-		}
+		w := ownerWalk{lexer: newLexer(g, text), definitions: definitions, yield: yield}
+		w.readCode(w.read)
 		w.passDefinitionsBefore(len(text))
 	}
 }

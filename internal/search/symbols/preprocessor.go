@@ -21,6 +21,15 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 	start := l.pastBlanks(hash + 1)
 	end = l.wordEnd(start)
 	argument := l.pastBlanks(end)
+	isNever := l.at(argument) == '0' && !l.isWordAt(argument+1) && !l.hasAt(l.pastBlanks(argument+1), "||")
+	if l.names != nil {
+		if l.at(before-1) == '\\' { // In a macro's body, it makes a string of a parameter.
+			return '#', hash + 1
+		}
+		if isDirectiveWithCode(l.text[start:end]) && !isNever {
+			return '#', end
+		}
+	}
 	c := &l.conditionals
 	kind = comment
 	switch string(l.text[start:end]) {
@@ -33,7 +42,7 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 			c.depths[c.open] = l.depth
 		}
 		c.open++
-		if l.at(argument) == '0' && !l.isWordAt(argument+1) && !l.hasAt(l.pastBlanks(argument+1), "||") {
+		if isNever {
 			return comment, l.pastDisabled(argument)
 		}
 	case "else", "elif", "elifdef", "elifndef":

@@ -135,5 +135,8 @@ func (l *lexer) percentLiteralAt(i int) (kind byte, end int) {
 	if closingBracket(c) != c {
 		q.nests = c
 	}
+	if strings.IndexByte("%QWIrx", l.text[open-1]) >= 0 {
+		q.expands = rubyCode
+	}
 	return literal, l.pastString(open+1, q)
 }

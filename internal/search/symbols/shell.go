@@ -49,7 +49,11 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 	case l.text[i] == '\\':
 		return literal, min(i+2, len(l.text))
 	case l.hasAt(i, "(("), i >= 2 && l.hasAt(i-2, "$(("): // arithmetic, where << is a shift
-		return literal, l.pastString(i+1, quoting{closer: ")", nests: '(', oneLine: true})
+		end = l.pastString(i+1, quoting{closer: ")", nests: '(', oneLine: true})
+		if l.names != nil {
+			l.names.readArithmetic(i+1, end)
+		}
+		return literal, end
 	case l.hasAt(i, "<<<"):
 		return '<', i + 3
 	case l.hasAt(i, "<<"):

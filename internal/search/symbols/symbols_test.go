@@ -97,6 +97,8 @@ func checkInvariants(t *testing.T, g Grammar, text []byte) {
 		}
 		done = d.End
 	}
+	checkNames(t, g, text)
+	checkOutline(t, g, text, found)
 }
 
 func TestEveryCutOfEveryExample(t *testing.T) {
@@ -116,6 +118,7 @@ var repetitions = []string{
 	"class A{", "namespace a{", "struct a{", "f(){\nstruct a{", "enum A{", "fun a.", "case A,", "const a:", "int a=b,", "\n", ",\n", "\n ",
 	"<script>", "<script ", ">/*", ">a/*", "{public a(){", "(*a(", "impl ", "namespace a.", "export const {a=",
 	"<<a>b", "< <a>b", "< <a>b;", "a=b,", "a=b.",
+	"f\"{", "f'{a:{", "\"{$", "\"`", "$a", "<<A\n#{", "<<A\n$(", " :a", " :a=\"", "<!--", "#define a\\\n", "1.e",
 }
 
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
