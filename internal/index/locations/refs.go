@@ -12,6 +12,15 @@ import (
 // HoldsRefs reports whether the run's events are those of branches and tags.
 func (r *Run) HoldsRefs() bool { return len(r.events) > 0 && wire.IsRef(r.events[0].repo) }
 
+// ofItsKind returns those of some ids that the run could have: the refs', or the default branches'.
+func (r *Run) ofItsKind(ids List) List {
+	firstRef := gallop(ids, wire.RefBit)
+	if r.HoldsRefs() {
+		return ids[firstRef:]
+	}
+	return ids[:firstRef]
+}
+
 // Split returns the runs of default branches, and those of refs.
 func (s Stack) Split() (defaults, refs Stack) {
 	return splitOffRefs(s, (*Run).HoldsRefs)

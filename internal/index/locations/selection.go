@@ -14,37 +14,55 @@ type Selection struct {
 	Distinct List
 }
 
+// costOfMatching is that of looking for an id among a run's, or for a position's among the selected, in nanoseconds.
+const costOfMatching = 50
+
 // Select finds the positions of some ids. It takes sc's memory, and tells sc.Spend of its work. If that says to stop, the result isn't whole.
+//
+// It goes through the ids, or through the positions in sight if those are fewer. Walking the ids and the run's own side by side
+// would often be shorter, but its steps would count the hidden repositories that lie among the selected ones.
 func (r *Run) Select(v *Sight, ids List, sc *segment.Scratch) *Selection {
-	const costOfID, costOfPosition, costOfBlob, positionsAtOnce = 50, 3, 30, 512
+	const costOfBlob = 30
 	empty := segment.NewSubset(r.Positions())
 	all := &Selection{positions: empty.Fork(sc)}
+	ids = r.ofItsKind(ids)
+	if seen := r.Seen(v); seen.Estimate() < len(ids) {
+		all.addByPosition(r, seen, ids, sc)
+	} else {
+		all.addByID(r, v, ids, sc)
+	}
+	for position := all.Seek(0); position != segment.End && sc.Spend(costOfBlob); position = all.Seek(r.SkipBlob(position)) {
+		all.Distinct = append(all.Distinct, position)
+	}
+	return all
+}
+
+func (s *Selection) addByPosition(r *Run, seen segment.Iterator, ids List, sc *segment.Scratch) {
+	for position := seen.Seek(0); position != segment.End && sc.Spend(costOfMatching); position = seen.Seek(position + 1) {
+		if _, isSelected := slices.BinarySearch(ids, r.At(position).Repo()); isSelected {
+			s.positions.Add(position)
+		}
+	}
+}
+
+func (s *Selection) addByID(r *Run, v *Sight, ids List, sc *segment.Scratch) {
+	const costOfPosition, positionsAtOnce = 3, 512
 	var space [positionsAtOnce]uint32
-	for id := ids.Seek(0); id != segment.End && sc.Spend(costOfID); {
-		rows := r.keys[r.seekKeyRow(ByRepo, id):]
-		if Kind(rows[0].kind) != ByRepo {
-			break
+	for _, id := range ids {
+		if !sc.Spend(costOfMatching) {
+			return
 		}
-		if rows[0].id != id {
-			id = ids.Seek(rows[0].id)
-			continue
-		}
-		for some := range slices.Chunk(r.postings[rows[0].start:rows[1].start], positionsAtOnce) {
+		for some := range slices.Chunk(r.With(ByRepo, id), positionsAtOnce) {
 			seen := space[:0]
 			for _, position := range some {
 				if v.Has(position) {
 					seen = append(seen, position)
 				}
 			}
-			all.positions.AddAll(seen)
+			s.positions.AddAll(seen)
 			sc.Spend(len(seen) * costOfPosition)
 		}
-		id = ids.Seek(id + 1)
 	}
-	for position := all.Seek(0); position != segment.End && sc.Spend(costOfBlob); position = all.Seek(r.SkipBlob(position)) {
-		all.Distinct = append(all.Distinct, position)
-	}
-	return all
 }
 
 // Seek implements segment.Iterator.

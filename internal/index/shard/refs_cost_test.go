@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 )
 
@@ -34,5 +36,26 @@ func TestContentThatOnlyARefHasCostsOtherSearchesNothing(t *testing.T) {
 				assert.InDelta(t, unrelated[kind], work, float64(10*time.Microsecond), kind)
 			}
 		})
+	}
+}
+
+// Ids are given in order, so the caller's own lie among those of others.
+func TestWorkTellsNothingOfHiddenIDsAmongTheSelected(t *testing.T) {
+	t.Parallel()
+	const hiddenRefs, oneInFour, pastTheSelected = 60, 4, namedRefs + 4
+	workBeside := func(firstHidden uint32, readable int) map[string]time.Duration {
+		w := newWorld(t, 1)
+		w.reserve(1, 2)
+		for n := range uint32(hiddenRefs) {
+			id := ref(firstHidden + oneInFour*n)
+			w.setWord(id, access.Private(2))
+			w.push(id, map[string]string{"hidden.txt": fmt.Sprintln("other", n)})
+		}
+		w.push(ref(1), filesWith("needle", readable, "open"))
+		w.settle(w.shards[0])
+		return w.totalWork(w.now("needle ref:refs/tags/v1"), member(1))
+	}
+	for _, readable := range []int{3, 500} {
+		assert.Equal(t, workBeside(pastTheSelected, readable), workBeside(2, readable), "beside %d readable files", readable)
 	}
 }
