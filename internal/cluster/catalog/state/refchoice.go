@@ -94,7 +94,7 @@ func (c *refChoice) considerRepo(parent uint32) {
 	if !c.namesAllow(parent, owner) {
 		return
 	}
-	var taken []string
+	var taken refList
 	if c.choosesByName() {
 		taken = c.considerRefs(parent, owner)
 	}
@@ -120,32 +120,34 @@ func (c *refChoice) considerRepo(parent uint32) {
 }
 
 // defaultRef returns candidate.ref for a default branch.
-func defaultRef(commit *wire.Commit, taken []string) string {
+func defaultRef(commit *wire.Commit, taken refList) string {
 	ref := api.BranchPrefix + commit.GetBranch()
-	if commit.GetBranch() == "" || slices.Contains(taken, ref) {
+	if _, isTaken := taken.find(ref); isTaken || commit.GetBranch() == "" {
 		return ""
 	}
 	return ref
 }
 
-// considerRefs returns the names of a repository's refs at the snapshot.
-func (c *refChoice) considerRefs(parent, owner uint32) (names []string) {
-	prefix := refsOf(parent)
+// considerRefs returns a repository's refs at the snapshot.
+func (c *refChoice) considerRefs(parent, owner uint32) refList {
 	c.work += cost.CatalogSeek
-	for k, stamped := range c.between(prefix, prefix.end()) {
-		name := withoutEnd(k[len(prefix):])
-		id, newest := readID(c.version(k, stamped, c.content)), readID(c.version(k, stamped, now))
-		if id != 0 {
-			names = append(names, name)
-			c.inScope++
-			c.work += cost.CatalogStep
-			c.consider(candidate{id: id, parent: parent, owner: owner, ref: name})
-		}
-		if newest != id && c.mayKnow(newest) {
-			c.consider(candidate{id: newest, parent: parent, owner: owner, ref: name, isNewer: true})
+	k := refListKey(parent)
+	stamped, _ := c.bytes(k)
+	then := decodeRefList(c.version(k, stamped, c.content))
+	for _, ref := range then {
+		c.inScope++
+		c.work += cost.CatalogStep
+		c.consider(candidate{id: ref.id, parent: parent, owner: owner, ref: ref.name})
+	}
+	if writtenAt(stamped) <= c.content || !c.mayKnow(parent) {
+		return then
+	}
+	for _, ref := range decodeRefList(c.version(k, stamped, now)) {
+		if !then.has(ref) && c.mayKnow(ref.id) {
+			c.consider(candidate{id: ref.id, parent: parent, owner: owner, ref: ref.name, isNewer: true})
 		}
 	}
-	return names
+	return then
 }
 
 // chargeTerms counts trying each of the query's terms on a repository, and on the name of a ref unless that is empty.
@@ -266,10 +268,16 @@ func (c *refChoice) named() (names []*wire.RepoName) {
 // shards returns a superset of the shards on which the query can hold, or nil for all.
 func (c *refChoice) shards() *roaring.Bitmap {
 	// More than a repository's refs reach most shards anyway.
-	if c.hasOtherDefaults() || c.selected.GetCardinality() > api.MaxRefs+1 {
+	if c.selected.GetCardinality() > api.MaxRefs+1 {
 		return nil
 	}
 	shards := roaring.New()
+	if c.hasOtherDefaults() {
+		shards = c.scope.shards(c.query.Root)
+	}
+	if shards == nil {
+		return nil
+	}
 	for id := range roaring.Values(c.selected) {
 		if c.mayRead(id) && shards.GetCardinality() < uint64(c.meta.Cluster.Serving().Len()) {
 			c.work += cost.CatalogRow

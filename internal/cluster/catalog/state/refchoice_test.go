@@ -2,12 +2,14 @@ package state
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -233,6 +235,68 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 	for text, isRefused := range map[string]bool{"ref:t1": true, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
 		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
 		require.Equal(t, isRefused, api.HasCode(err, api.CodeTooManyRefs), "%s: %v", text, err)
+	}
+}
+
+// countingReader adds up the rows that are asked for by key, and those in each range that is opened.
+type countingReader struct {
+	pebble.Reader
+	rows int
+}
+
+func (r *countingReader) Get(k []byte) ([]byte, io.Closer, error) {
+	r.rows++
+	return r.Reader.Get(k)
+}
+
+func (r *countingReader) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	for range (&rows{from: r.Reader}).between(o.LowerBound, o.UpperBound) {
+		r.rows++
+	}
+	return r.Reader.NewIter(o)
+}
+
+func TestRefsThatWereDeletedBeforeAGrantCostItsReaderNothing(t *testing.T) {
+	workAfter := func(deleted int) (work []string) {
+		h := withRefs(t)
+		for _, name := range tagNames("o/r", deleted) {
+			h.index(&wire.Commit{Id: "c1"}, name)
+			h.write(&wire.Batch{}, deleteName(name))
+			require.Equal(t, api.CodeNotFound, h.refusal(deleteName(name+"-absent")))
+		}
+		h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
+		for _, text := range []string{"ref:*", "repo:o/r ref:t1"} {
+			q, err := query.Parse(text)
+			require.NoError(t, err)
+			h.view(func(v *View) {
+				reader := &countingReader{Reader: v.from}
+				v.from = reader
+				begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "bob"}}, q, dawn)
+				require.NoError(t, err)
+				require.Len(t, v.refs(v.repoID("o/r")), 2)
+				work = append(work, fmt.Sprintf("%s: %d rows, %d µs", text, reader.rows, begun.RefsUs))
+			})
+		}
+		return work
+	}
+	require.Equal(t, workAfter(0), workAfter(50))
+}
+
+func TestASmallOwnersRefsAndDefaultBranchesAreLookedForOnlyOnTheirShards(t *testing.T) {
+	h := openAt(t, t.TempDir())
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 8, Replicas: 1}})
+	h.write(&wire.Batch{}, setPublic("o/r"), setPublic("o/plain"), setReaders("o/secret", "user:bob"), setPublic("p/r"))
+	for shard, name := range []string{"o/r", "o/plain", v1, "o/secret", "o/secret:refs/tags/v1", "p/r", "p/r:refs/tags/v1"} {
+		push := h.prepare(name, &wire.Commit{Id: "c1"})
+		push.GetAccept().Shards = wire.EncodeBitmap(roaring.BitmapOf(uint32(shard)))
+		h.write(&wire.Batch{Publish: []uint64{h.Meta().LastPush + 1}}, push)
+	}
+	for text, want := range map[string][]uint32{
+		"org:o ref:*": {0, 1, 2}, "org:o ref:HEAD": {0, 1}, "(org:o ref:HEAD) OR ref:v1": {0, 1, 2, 6}, "ref:*": nil, "-org:o ref:*": nil,
+	} {
+		begun := h.begin("ann", text, 0)
+		require.Equal(t, want, begun.Shards, text)
+		require.Equal(t, want != nil, begun.Scoped, text)
 	}
 }
 

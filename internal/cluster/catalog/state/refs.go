@@ -17,8 +17,7 @@ import (
 //   - It has no settings. Each command that changes the parent's gives the ref its name, links and Word: see passOn.
 //   - No search sees it unless a ref: term selects it: see refChoice.
 
-func refsOf(parent uint32) key             { return in(tableRef).id(parent) }
-func refKey(parent uint32, ref string) key { return refsOf(parent).text(ref) }
+func refKey(parent uint32, ref string) key { return in(tableRef).id(parent).text(ref) }
 func refTotalsKey(parent uint32) key       { return in(tableRefTotals).id(parent) }
 
 // keyOfName returns the key that has the id of a repository's name, or of a ref's long name.
@@ -40,11 +39,11 @@ func (v *View) refTotals(parent uint32) *wire.RefTotals {
 
 // refs returns the current rows of a repository's refs, in the order of their names.
 func (v *View) refs(parent uint32) (refs []*wire.Repo) {
-	if v.refTotals(parent).Refs == 0 {
-		return nil // That is quicker to learn than that a range is empty.
+	if v.meta.Refs == 0 {
+		return nil
 	}
-	for _, stamped := range v.under(refsOf(parent)) {
-		if ref := v.Repo(readID(stamped[stampLen:]), now); ref != nil {
+	for _, listed := range v.refList(parent) {
+		if ref := v.Repo(listed.id, now); ref != nil {
 			refs = append(refs, ref)
 		}
 	}
@@ -87,6 +86,7 @@ func (t *txn) createRef(parent *wire.Repo, name string) *wire.Repo {
 	id := t.newID(tableFreeRef, &t.meta.LastRef) | wire.RefBit
 	ref := &wire.Repo{Id: id, Parent: parent.Id, Name: api.LongName(parent.Name, name), WebUrl: parent.WebUrl, Version: t.version()}
 	t.setVersion(refKey(parent.Id, name), idBytes(id))
+	t.listRef(parent.Id, listedRef{name, id})
 	t.setWord(ref, t.wordOfRef(parent, id))
 	totals := t.refTotals(parent.Id)
 	if totals.Refs == 0 {
@@ -133,7 +133,9 @@ func (t *txn) deleteRefs(parent *wire.Repo, refs ...*wire.Repo) {
 		return
 	}
 	totals := t.refTotals(parent.Id)
+	var ids []uint32
 	for _, ref := range refs {
+		ids = append(ids, ref.Id)
 		_, name := api.SplitLongName(ref.Name)
 		t.erase(ref, refKey(parent.Id, name))
 		t.later(tableAtFloor, choreFreeRef, idBytes(ref.Id))
@@ -142,6 +144,7 @@ func (t *txn) deleteRefs(parent *wire.Repo, refs ...*wire.Repo) {
 		t.meta.Refs--
 		t.meta.RefFiles -= ref.Acknowledged.GetFiles()
 	}
+	t.unlistRefs(parent.Id, ids)
 	if totals.Refs > 0 {
 		t.put(refTotalsKey(parent.Id), totals)
 		return

@@ -90,7 +90,7 @@ func TestRefsFollowTheirRepositoryInTheSameEntry(t *testing.T) {
 	h.write(&wire.Batch{}, deleteName(name))
 	require.Len(t, h.lastUpdate().Access, 3)
 	h.freeIDs()
-	require.Zero(t, h.rowsIn(tableRepo, tableWord, tableRef, tableRefTotals, tableBranch, tableAudience, tableHistory, tableList, tablePush))
+	require.Zero(t, h.rowsIn(tableRepo, tableWord, tableRef, tableRefList, tableRefTotals, tableBranch, tableAudience, tableHistory, tableList, tablePush))
 	require.Equal(t, []uint64{0, 0, 0}, []uint64{h.Meta().Repos, h.Meta().Refs, h.Meta().RefFiles})
 	require.Equal(t, 2, h.rowsIn(tableFreeRef))
 }

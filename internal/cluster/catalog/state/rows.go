@@ -18,6 +18,7 @@ const (
 	tableName       = 'n' // versioned
 	tableAudience   = 'a' // versioned
 	tableRef        = 'X' // versioned
+	tableRefList    = '=' // versioned
 	tableBranch     = 'Z' // versioned
 	tableRefTotals  = '+'
 	tableFreeRef    = '-'
