@@ -93,6 +93,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [ten-minutes-at-the-peak](ten-minutes-at-the-peak.md) | What makes slow spells on real machines |
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
+| [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |

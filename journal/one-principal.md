@@ -23,5 +23,5 @@ Sign-in at a provider would have added a sixth place.
 | **Remember only whose a token is** | 1, and one more for a token's first request | Chosen. It is what the queue's cache did |
 
 So a principal says who is asking, and the search's own call says whether they still may.
-`TestOnlyATokensFirstSearchCostsACallOfItsOwn` counts the calls. The user's name now travels with the credentials, so the searcher no longer takes the
+A token's first search [no longer costs that call](serial-steps-of-a-search.md). The user's name now travels with the credentials, so the searcher no longer takes the
 cache's lock at each step. Nothing was timed.

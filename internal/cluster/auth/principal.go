@@ -92,7 +92,7 @@ func (p Principal) Credentials() *wire.Credentials {
 		return &wire.Credentials{Address: p.Address}
 	case !p.hasRow():
 		return &wire.Credentials{User: p.User, Issuer: p.Issuer}
-	case p.Role == Reader:
+	case p.Role == Reader, p.Role == Unknown:
 		return &wire.Credentials{TokenHash: hash[:], User: p.User, Issuer: p.Issuer}
 	}
 	// A pusher's searches are all refused, and mustn't use up the share of a user of the same name.

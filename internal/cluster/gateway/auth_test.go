@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -19,7 +20,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -63,17 +66,42 @@ func (n identityCounter) Identify(ctx context.Context, req *wire.IdentifyRequest
 	return n.Catalog.Identify(ctx, req)
 }
 
-func TestOnlyATokensFirstSearchCostsACallOfItsOwn(t *testing.T) {
+func TestOnlyATokensFirstRequestCostsACallOfItsOwnAndNotIfThatIsASearch(t *testing.T) {
 	var calls atomic.Int32
 	c := start(t, func(cfg *Config) { cfg.Catalog = identityCounter{cfg.Catalog, &calls} })
-	token := c.token("u1")
-	session := c.signIn(token)
-	calls.Store(0)
-	for range 3 {
-		c.ok(token, "GET search?q=abc", "")
-		c.ok("", "GET search?q=abc", "", session...)
+	for line, want := range map[string]int{"GET search?q=abc": 0, "GET count?q=abc": 2} {
+		token := c.token("u1")
+		session := c.signIn(token)
+		calls.Store(0)
+		for range 3 {
+			c.ok(token, line, "")
+			c.ok("", line, "", session...)
+		}
+		require.EqualValues(t, want, calls.Load(), line)
 	}
-	require.EqualValues(t, 2, calls.Load())
+}
+
+// beginCounter counts a searcher's calls of Begin.
+type beginCounter struct {
+	searcher.Catalog
+	calls atomic.Int32
+}
+
+func (n *beginCounter) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	n.calls.Add(1)
+	return &wire.BeginResponse{User: "ann", Cluster: &wire.Cluster{Shards: 1}, View: &wire.View{Query: req.Query}, Scoped: true}, nil
+}
+
+func TestATokensFirstSearchAsksTheCatalogOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, queue := &beginCounter{}, admit.New()
+		searches := searcher.New(searcher.Config{Catalog: catalog, Queue: queue})
+		server := New(Config{Searcher: searches, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		request, answer := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer new")
+		server.ServeHTTP(answer, request)
+		require.Equal(t, []int{http.StatusOK, 1}, []int{answer.Code, int(catalog.calls.Load())})
+	})
 }
 
 func TestEveryRouteChecksItsCaller(t *testing.T) {

@@ -140,6 +140,11 @@ func (s *Server) learnToken(c *call, route route) error {
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
+	if begun := s.beginAhead(ctx, c, route); begun != nil {
+		c.who = s.auth.Learn(c.who, &wire.TokenOwner{User: begun.User, Pushes: len(begun.PushOwners) > 0})
+		c.r = c.r.WithContext(searcher.WithBegun(c.r.Context(), begun))
+		return nil
+	}
 	owner, err := s.newTokens.ownerOf(ctx, c.who.Token[:])
 	if err != nil {
 		return err
@@ -150,6 +155,20 @@ func (s *Server) learnToken(c *call, route route) error {
 	}
 	c.who = s.auth.Learn(c.who, owner)
 	return nil
+}
+
+// beginAhead makes a search's own call to the catalog, which also says whose its token is. It returns nil for any
+// other request, and after any failure: the usual checks then give the refusal, in their order.
+func (s *Server) beginAhead(ctx context.Context, c *call, route route) *searcher.Begun {
+	if path.Base(route.pattern) != "search" || !c.read {
+		return nil
+	}
+	req, err := searchRequest(c)
+	if err != nil {
+		return nil
+	}
+	begun, _ := s.cfg.Searcher.BeginAhead(ctx, c.who.Credentials(), req)
+	return begun
 }
 
 // refuseToken takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.

@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -124,7 +125,7 @@ func TestOnlyTokensThatAreRefusedWaitForATurnOfTheirAddress(t *testing.T) {
 func TestAWrongTokenIsToldSoThoughItsAddressGetsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := admit.New()
-		server := New(Config{Catalog: &slowIdentifier{}, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		server := New(Config{Catalog: &slowIdentifier{}, Searcher: neverAhead{}, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		request := httptest.NewRequest(http.MethodGet, "/api/v1/session", nil)
 		request.Header.Set("Authorization", "Bearer expired")
 		flood, err := queue.Enter(t.Context(), admit.RefusedTokens(addressOf(request, nil)), admit.Need{Work: time.Second, Local: true})
@@ -234,10 +235,24 @@ func (s silentCatalog) Identify(context.Context, *wire.IdentifyRequest) (*wire.I
 	return nil, context.Canceled
 }
 
+type silentBegin struct{ searcher.Catalog }
+
+func (silentBegin) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	return lateRefusal{}.Begin(ctx, req)
+}
+
+// neverAhead leaves every new token to its usual check, as a searcher does in a flood.
+type neverAhead struct{ Searcher }
+
+func (neverAhead) BeginAhead(context.Context, *wire.Credentials, *api.SearchRequest) (*searcher.Begun, error) {
+	return nil, nil
+}
+
 func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := silentCatalog{end: t.Context().Done()}
-		server := New(Config{Catalog: catalog, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		searches := searcher.New(searcher.Config{Catalog: silentBegin{}})
+		server := New(Config{Catalog: catalog, Searcher: searches, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		for _, path := range []string{"/api/v1/search", "/api/v1/count"} {
 			for _, request := range []*http.Request{
 				httptest.NewRequest(http.MethodGet, path+"?q=word&timeout_ms=600", nil),
@@ -268,7 +283,7 @@ func (lateRefusal) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.Begin
 
 func TestTheRefusalOfATokenKeepsToTheSearchsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := New(Config{Catalog: lateRefusal{}, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		server := New(Config{Catalog: lateRefusal{}, Searcher: neverAhead{}, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		request := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word&timeout_ms=600", nil)
 		request.Header.Set("Authorization", "Bearer new")
 		answer, began := httptest.NewRecorder(), time.Now()

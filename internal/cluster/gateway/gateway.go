@@ -54,6 +54,7 @@ type Catalog interface {
 type Searcher interface {
 	ingest.Blobs
 	verify.Shards
+	BeginAhead(context.Context, *wire.Credentials, *api.SearchRequest) (*searcher.Begun, error)
 	Search(context.Context, *wire.Credentials, *api.SearchRequest, searcher.PageOutput) (*api.SearchResponse, error)
 	SlowQueries() []api.SlowQuery
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)

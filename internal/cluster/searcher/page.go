@@ -38,6 +38,9 @@ type page struct {
 // Search answers a request whose defaults are filled in. It writes the results to out, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
 	began := time.Now()
+	if ahead := begunIn(ctx); ahead != nil {
+		began = ahead.asked
+	}
 	// The queue charges for a query by its length, so one that is too long is refused before that.
 	if len(req.Query) > query.MaxLength {
 		_, err := query.Parse(req.Query)

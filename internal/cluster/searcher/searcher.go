@@ -63,6 +63,8 @@ type Searcher struct {
 	slow slowQueries
 	// slowLog limits the log's lines about slow searches, since under overload all are slow.
 	slowLog *rate.Limiter
+	// ahead limits the calls of BeginAhead.
+	ahead *rate.Limiter
 }
 
 // New returns a Searcher.
@@ -70,7 +72,11 @@ func New(config Config) *Searcher {
 	if config.Signer == nil {
 		config.Signer = rpc.NewSigner(rpc.NewSecret())
 	}
-	return &Searcher{Config: config, slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}
+	return &Searcher{
+		Config:  config,
+		slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
+		ahead:   rate.NewLimiter(aheadPerSecond, aheadBurst),
+	}
 }
 
 // job is what pages, counts and exports have in common: a query at its snapshot, and the gaps that its answer has so far.
@@ -104,18 +110,16 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := catalogContext(d.ctx, &d.deadline)
-	defer cancel()
-	asked := time.Now()
-	begin, err := s.Catalog.Begin(ctx, req)
-	d.charged += refsWork(begin, err)
+	begun, err := s.beginInTurn(d, req)
 	if err != nil {
+		d.charged += refsWork(nil, err)
 		return nil, err
 	}
-	d.catalogTook = time.Since(asked)
-	j := s.newJob(d, req.Credentials, q, begin)
-	if begin.Provisional != nil {
-		j.confirmation = s.beginConfirming(d, req, begin.Provisional)
+	d.charged += refsWork(begun.BeginResponse, nil)
+	d.catalogTook = begun.took
+	j := s.newJob(d, req.Credentials, q, begun.BeginResponse)
+	if begun.Provisional != nil {
+		j.confirmation = s.beginConfirming(d, req, begun.Provisional)
 	}
 	return j, nil
 }
