@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -156,7 +157,13 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		owners.List(addresses)
 		cfg.Ingester.ListGateways(addresses)
 	}
-	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt, List: listGateways})
+	adopt := func(m *wire.Map) {
+		shards.Adopt(m)
+		if fanout.IsWide(m) {
+			headroom.Widen()
+		}
+	}
+	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways})
 	feed.Register(p.Server)
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())

@@ -10,12 +10,15 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// maxBytes of garbage between collections is about a thousand searches' worth.
 	maxBytes = 128 << 20
+	// wideBytes takes its place after Widen. It is several seconds' garbage for the owner of a range.
+	wideBytes = 512 << 20
 	// apart is the time between collections that the room aims for. A search waits for the slowest of hundreds
 	// of processes, so it meets a collection unless each of them seldom has one.
 	apart = 30 * time.Second
@@ -27,6 +30,19 @@ const (
 
 // Keep sets the collector's pace after each collection, for the life of the process. Call it once.
 func Keep() { pace(reading{}) }
+
+var widened atomic.Bool
+
+// Widen gives a busy process more room, from its next collection on. It is for a gateway that owns a range: every wide search
+// waits for all of those, and most would meet a collection if each had one a second.
+func Widen() { widened.Store(true) }
+
+func mostRoom() uint64 {
+	if widened.Load() {
+		return wideBytes
+	}
+	return maxBytes
+}
 
 // reading is how many bytes had been allocated by some time.
 type reading struct {
@@ -51,7 +67,7 @@ var operatorsLimit = debug.SetMemoryLimit(-1)
 // heap would otherwise multiply one that a burst has made large. And the holes that huge buffers leave go back to the system.
 func setPace(live, perSecond uint64) {
 	debug.SetGCPercent(percent(live, perSecond))
-	room := max(maxBytes, live*minPercent/100)
+	room := max(mostRoom(), live*minPercent/100)
 	debug.SetMemoryLimit(min(operatorsLimit, int64(besidesHeap()+live+room*3/2)))
 }
 
@@ -71,5 +87,5 @@ func besidesHeap() uint64 {
 
 func percent(live, perSecond uint64) int {
 	live = max(live, runtimeFloor)
-	return int(max(minPercent, 100*min(max(live, perSecond*uint64(apart.Seconds())), maxBytes)/live))
+	return int(max(minPercent, 100*min(max(live, perSecond*uint64(apart.Seconds())), mostRoom())/live))
 }

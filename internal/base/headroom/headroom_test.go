@@ -35,6 +35,13 @@ func TestPaceFollowsTheLiveHeap(t *testing.T) {
 	reaches(100, 100*maxBytes/runtimeFloor)
 }
 
+func TestWideningGivesMoreRoomOnlyWhileBusy(t *testing.T) {
+	const live = 256 << 20
+	Widen()
+	defer widened.Store(false)
+	require.Equal(t, []int{100, 100 * wideBytes / live}, []int{percent(live, 0), percent(live, live)})
+}
+
 func TestOnlyABusyProcessGetsMoreRoomThanGoGives(t *testing.T) {
 	const mb = 1 << 20
 	for _, c := range []struct{ live, perSecond, room uint64 }{

@@ -45,6 +45,9 @@ func newRouter(dial func(address string) mux.Caller) *Router {
 	return r
 }
 
+// IsWide reports whether a search of all of a map's shards is wide.
+func IsWide(m *wire.Map) bool { return len(m.Nodes) >= wideRoutes*int(max(1, m.Cluster.GetReplicas())) }
+
 // Adopt routes each shard of a map to its replicas. Calls must not overlap.
 func (r *Router) Adopt(m *wire.Map) {
 	peers := make(map[peerKey]*Peer, len(m.Nodes))

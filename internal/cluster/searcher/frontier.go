@@ -24,9 +24,9 @@ type frontier struct {
 
 // shardScan is how far one shard has been searched.
 type shardScan struct {
-	shard uint32
 	// after is the key up to which the page has every hit of the shard.
 	after []byte
+	shard uint32
 	// asked says that the shard has answered a round, and done that the page has all that it will get from it.
 	asked, done bool
 	// stopped says that a budget ended its last scan.
@@ -73,9 +73,13 @@ func (f *frontier) unfinished() (todo []*shardScan) {
 	bound := f.bound()
 	for i := range f.scans {
 		s := &f.scans[i]
-		if s.fallsShortOf(bound) {
-			todo = append(todo, s)
+		if !s.fallsShortOf(bound) {
+			continue
 		}
+		if todo == nil {
+			todo = make([]*shardScan, 0, len(f.scans)-i)
+		}
+		todo = append(todo, s)
 	}
 	if len(todo) == 0 && f.cutOff != nil {
 		f.cutOff = nil // It may have been too low.
