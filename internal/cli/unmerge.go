@@ -41,7 +41,7 @@ func newFinder(written string) finder {
 	for _, term := range parsed.Terms {
 		switch {
 		case !term.Positive:
-		case term.Kind == query.Text || term.Kind == query.Content:
+		case term.Kind == query.Text || term.Kind == query.Content || term.Kind == query.Uses:
 			f.texts = append(f.texts, match.Compile(term.Pattern))
 		case term.Kind == query.Symbol:
 			f.names = append(f.names, nameTerm{match.Compile(term.Pattern), candidatesOf(term)})

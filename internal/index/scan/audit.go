@@ -145,6 +145,9 @@ func (a *auditor) auditText() {
 	if blocks := a.blocksRead - before; blocks > 0 && a.fromDisk {
 		a.work.DiskReads += uint64(1 + blocks/blocksPerRead)
 	}
+	if a.hasUses {
+		a.auditUses()
+	}
 }
 
 // expectedWork guesses from the index what auditText would be charged, if no term matched.
@@ -152,13 +155,16 @@ func (a *auditor) expectedWork() time.Duration {
 	if len(a.contentTerms) == 0 || !a.locate() {
 		return cost.Candidate
 	}
-	blocks := 0
+	blocks, lexing := 0, time.Duration(0)
 	for _, term := range a.contentTerms {
 		if a.Terms[term].Kind != query.Symbol {
 			blocks += len(a.cursors.term(term).Blocks(a.doc))
 		}
+		if a.Terms[term].Kind == query.Uses && a.truth[term] != query.No {
+			lexing += a.expectedForUses()
+		}
 	}
 	first, end := a.cursors.segment.Blocks(a.doc)
 	blockSize := a.cursors.segment.Info(a.doc).RawSize / max(1, end-first)
-	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*expectedPerByte
+	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*expectedPerByte + lexing
 }

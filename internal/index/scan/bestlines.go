@@ -150,7 +150,7 @@ func (c *lineChoice) offerBlock(block uint32) {
 	firstLine := c.firstLineRead()
 	var defined []match.Name
 	if c.mostIn(block, rank.LineDefines) > 0 {
-		defined = c.chunk(firstLine, c.grammar, true).Defined
+		defined = c.chunk(firstLine, c.grammar, true).Names
 	}
 	c.chooseTerms(func(term int) bool {
 		_, isCandidate := slices.BinarySearch(c.termBlocks(term), block)

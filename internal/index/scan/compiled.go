@@ -45,8 +45,9 @@ type compiled struct {
 	phraseMatcher  func() *match.Matcher
 	// longestFirst has the lineTerms that have a matcher of lines.
 	longestFirst []int
-	// spansLines means that some term that gives lines is Multiline.
+	// spansLines means that some term that gives lines needs the whole text: a Multiline one, or uses:.
 	spansLines  bool
+	hasUses     bool
 	hasSymbol   bool
 	hasWeakPath bool
 }
@@ -56,6 +57,8 @@ type pattern struct {
 	unplanned bool
 	// byName is for a symbol: term that the lists of names find, so that it reads little.
 	byName bool
+	// usedNames are the spellings of a uses: term's name.
+	usedNames []string
 	// A path is always indexed as one line.
 	inContent, inPaths *segment.Query
 	// extensions is extensionsOf a path: term.
@@ -100,6 +103,9 @@ func compile(source string) (*compiled, error) {
 			c.patterns[i].byName = symbolNames(term) != nil
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
+		if term.Kind == query.Uses {
+			c.patterns[i].usedNames, c.hasUses = term.UsedNames(), true
+		}
 		if term.Qualified != nil && term.Positive {
 			c.qualifiedTerms = append(c.qualifiedTerms, i)
 		}
@@ -110,12 +116,12 @@ func compile(source string) (*compiled, error) {
 			c.contentTerms = append(c.contentTerms, i)
 			if term.Positive {
 				c.lineTerms = append(c.lineTerms, i)
-				c.spansLines = c.spansLines || term.Pattern.Multiline
+				c.spansLines = c.spansLines || term.Pattern.Multiline || term.Kind == query.Uses
 			}
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
-	c.longestFirst = slices.DeleteFunc(slices.Clone(c.lineTerms), func(term int) bool { return q.Terms[term].Kind == query.Symbol })
+	c.longestFirst = slices.DeleteFunc(slices.Clone(c.lineTerms), c.dependsOnGrammar)
 	slices.SortStableFunc(c.longestFirst, func(a, b int) int {
 		return len(q.Terms[b].Pattern.String()) - len(q.Terms[a].Pattern.String())
 	})
@@ -123,6 +129,14 @@ func compile(source string) (*compiled, error) {
 	compiledQueries.Add(source, c)
 	return c, nil
 }
+
+// dependsOnGrammar reports whether a location's language decides where a term matches. Its matcher alone doesn't give its lines.
+func (c *compiled) dependsOnGrammar(term int) bool {
+	return c.Terms[term].Kind == query.Symbol || c.Terms[term].Kind == query.Uses
+}
+
+// readsCode reports whether any term dependsOnGrammar.
+func (c *compiled) readsCode() bool { return c.hasSymbol || c.hasUses }
 
 // preparePath adds what a path: term needs.
 func (p *pattern) preparePath(source *query.Pattern) {

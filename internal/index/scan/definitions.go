@@ -23,7 +23,7 @@ type bestDefinition struct {
 	class rank.Class
 }
 
-// symbolTruth says which grammars have been asked about a symbol: term, and by which it holds.
+// symbolTruth says which grammars have been asked about a symbol: or uses: term, and by which it holds.
 // For a qualified term, that is only its name. owned and ownedLines have the rest.
 type symbolTruth struct {
 	asked, holds segment.Grammars
@@ -31,6 +31,13 @@ type symbolTruth struct {
 	listed     segment.Grammars
 	owned      []ownedDefinition
 	ownedLines []uint32
+}
+
+func (t *symbolTruth) settle(grammar symbols.Grammar, holds bool) {
+	t.asked |= segment.GrammarsOf(grammar)
+	if holds {
+		t.holds |= segment.GrammarsOf(grammar)
+	}
 }
 
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }
@@ -59,10 +66,7 @@ func (f *file) verifySymbol(term int, at locations.Ref, on *account) query.Tri {
 	if f.err != nil {
 		return query.Maybe
 	}
-	f.symbols[term].asked |= segment.GrammarsOf(grammar)
-	if holds {
-		f.symbols[term].holds |= segment.GrammarsOf(grammar)
-	}
+	f.symbols[term].settle(grammar, holds)
 	return f.symbolKnown(term, at)
 }
 

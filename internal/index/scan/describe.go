@@ -37,7 +37,7 @@ func (d *describer) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		if !want.GetSkipLocations() && !d.addAnyLocations(out, want.GetAfterLocation(), detail) {
 			return nil
 		}
-		if d.hasSymbol {
+		if d.readsCode() {
 			for _, at := range d.locationsAfter(want.GetAfterLocation(), 1) {
 				grammar = grammarAt(at)
 				d.chooseOwnedLines(at)
@@ -82,9 +82,9 @@ func (d *describer) addAnyLocations(out *wire.File, after *wire.Location, detail
 	return true
 }
 
-// withSameLines cuts locations off at the first whose lines may differ. Only a symbol: term's depend on the location.
+// withSameLines cuts locations off at the first whose lines may differ. Only those of symbol: and uses: depend on the location.
 func (d *describer) withSameLines(found []locations.Ref) []locations.Ref {
-	for i := 1; i < len(found) && d.hasSymbol; i++ {
+	for i := 1; i < len(found) && d.readsCode(); i++ {
 		if !d.defineAlike(found[i-1], found[i]) {
 			return found[:i]
 		}

@@ -23,7 +23,7 @@ type file struct {
 	path   []byte
 	inPath []query.Tri
 
-	// symbols says the same for symbol: terms, whose truth stays Maybe.
+	// symbols says the same for symbol: terms, whose truth stays Maybe, and for uses: terms.
 	symbols []symbolTruth
 	// definitionOf is by grammar.
 	definitionOf [segment.MaxGrammar + 1]bestDefinition

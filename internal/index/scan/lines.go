@@ -12,17 +12,19 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// addLines gives a file as many of its lines as there is room for. Its definitions are those that a grammar finds.
-func (d *describer) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, grammar symbols.Grammar) {
+// addLines gives a file as many of its lines as there is room for. Its definitions and uses are those of a location's language.
+func (d *describer) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, language symbols.Grammar) {
+	grammar := language
 	if !d.wantsDefinitions || !d.readBy(segment.GrammarsOf(grammar)) {
 		grammar = symbols.None
 	}
 	d.probe()
+	used := d.usedNames(language)
 	if d.err != nil {
 		return
 	}
-	whole := d.chooseBlocks(grammar)
-	if len(d.blocks) == 0 {
+	whole := d.chooseBlocks(grammar) || used != nil
+	if len(d.blocks) == 0 && used == nil {
 		return
 	}
 	options := match.Options{
@@ -31,11 +33,15 @@ func (d *describer) addLines(out *wire.File, want *wire.Want, detail *wire.Detai
 	seg, byName := d.cursors.segment, !detail.GetUnranked() && len(d.classes) > 1
 	wantsBest := !detail.GetUnranked()
 	if whole {
-		options.Place, options.DefinedFirst = want.GetMatches(), wantsBest
+		options.Place, options.NamesFirst = want.GetMatches(), wantsBest
 		d.collector.Start(d.everyMatcher(), options)
 		d.read(wholeText)
 		if d.err == nil {
-			d.collect(d.chunk(1, grammar, byName), len(options.Place) > 0)
+			chunk := d.chunk(1, grammar, byName)
+			if used != nil {
+				d.addUses(&chunk, used, language, options)
+			}
+			d.collect(chunk, len(options.Place) > 0)
 		}
 	} else {
 		d.collector.Start(d.matchers, options)
@@ -98,7 +104,7 @@ func (d *describer) packLines(out *wire.File, want *wire.Want, detail *wire.Deta
 func (d *describer) everyMatcher() []*match.Matcher {
 	d.matchers = d.matchers[:0]
 	for _, term := range d.lineTerms {
-		if d.Terms[term].Kind != query.Symbol {
+		if !d.dependsOnGrammar(term) {
 			d.matchers = append(d.matchers, d.patterns[term].matcher())
 		}
 	}
@@ -111,7 +117,7 @@ func (d *describer) chooseBlocks(grammar symbols.Grammar) (whole bool) {
 	d.matchers, d.blocks = d.matchers[:0], d.blocks[:0]
 	for _, term := range d.lineTerms {
 		isSymbol := d.Terms[term].Kind == query.Symbol
-		if d.truth[term] == query.No || isSymbol && grammar == symbols.None {
+		if d.truth[term] == query.No || isSymbol && grammar == symbols.None || d.Terms[term].Kind == query.Uses {
 			continue
 		}
 		if !isSymbol {
@@ -149,7 +155,7 @@ func (d *describer) chunk(firstLine uint32, grammar symbols.Grammar, byName bool
 			}
 		}
 	}
-	return match.Chunk{Text: d.text, FirstLine: firstLine, Defined: d.names}
+	return match.Chunk{Text: d.text, FirstLine: firstLine, Names: d.names}
 }
 
 // collect gives a chunk to the collector, and reports whether that is the end.

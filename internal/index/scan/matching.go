@@ -86,6 +86,8 @@ func (m *matching) evalKnown(at locations.Ref, thisRepo bool, on *account) query
 			return max(m.truth[term], m.matchPath(term, at, on))
 		case kind == query.Symbol:
 			return m.symbolKnown(term, at)
+		case kind == query.Uses:
+			return m.usesKnown(term, grammarAt(at))
 		case kind == query.Path && !m.exact && m.patterns[term].weakPath != nil:
 			return m.mayHoldAt(term, at)
 		case kind == query.Path:
@@ -105,7 +107,7 @@ func (m *matching) evalExact(at locations.Ref) query.Tri {
 			return result
 		}
 	}
-	if len(m.contentTerms) == 1 && !m.hasSymbol {
+	if len(m.contentTerms) == 1 && !m.readsCode() {
 		m.verify(m.contentTerms[0], &m.uncharged)
 		return m.evalKnown(at, true, &m.uncharged)
 	}
@@ -113,6 +115,9 @@ func (m *matching) evalExact(at locations.Ref) query.Tri {
 		kind := m.Terms[term].Kind
 		if kind == query.Symbol {
 			return m.verifySymbol(term, at, &m.uncharged)
+		}
+		if kind == query.Uses {
+			return m.verifyUses(term, grammarAt(at), &m.uncharged)
 		}
 		if kind != query.Content && m.holdsAt(term, at) {
 			return query.Yes

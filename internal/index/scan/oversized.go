@@ -7,7 +7,7 @@ import (
 )
 
 // countOversized counts, by shard, the locations in scope that are too large to be searched whole.
-// For a symbol: term, those with more definitions than are indexed are too.
+// For symbol: and uses:, those with more definitions than are indexed are too.
 func (r *request) countOversized() (counts map[uint32]uint32) {
 	for _, shard := range r.shards {
 		var count uint32
@@ -33,7 +33,7 @@ func (s *shardView) oversizedInScope() (count uint32) {
 			count++
 		}
 	}
-	if s.hasSymbol {
+	if s.readsCode() {
 		count += s.crowdedInScope()
 	}
 	return count

@@ -40,7 +40,7 @@ func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, s
 		return at.Owner() == r.name(term) && at.Owner() != 0, 0
 	case query.Language:
 		return slices.Contains(r.dialects[term], at.Language()), 0
-	case query.Content, query.Symbol:
+	case query.Content, query.Symbol, query.Uses:
 		return false, 0
 	default:
 		return at.Is(propertyOf[t.Kind]), 0
@@ -79,7 +79,7 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 		return s.seenOf(term, in, locations.ListOf(locations.ByOwner, s.name(term)))
 	case query.Language:
 		return s.withLanguage(term, in)
-	case query.Content, query.Symbol:
+	case query.Content, query.Symbol, query.Uses:
 		return segment.Empty
 	default:
 		return s.seenOf(term, in, locations.ListOf(propertyOf[t.Kind], 0))

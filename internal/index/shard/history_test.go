@@ -43,7 +43,8 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 
 // From unusualSeed on, histories also have long paths, and repositories that are opening or withheld.
 // From refSeed on, they have branches and tags, and every other one is unusual.
-const unusualSeed, refSeed = 1000, 2001
+// From usesSeed on, a third of their terms are uses:.
+const unusualSeed, refSeed, usesSeed = 1000, 2001, 3000
 
 // seeds returns so many ordinary ones, and a third as many of each other kind.
 func seeds(count uint64) (all []uint64) {
@@ -51,7 +52,7 @@ func seeds(count uint64) (all []uint64) {
 		all = append(all, seed)
 	}
 	for seed := range count / 3 {
-		all = append(all, unusualSeed+seed, refSeed+seed)
+		all = append(all, unusualSeed+seed, refSeed+seed, usesSeed+seed)
 	}
 	return all
 }
@@ -65,6 +66,7 @@ type history struct {
 	publicOneIn int
 	unusual     bool
 	hasRefs     bool
+	asksUses    bool
 	pool        []string // contents to use again
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
@@ -82,6 +84,7 @@ func newHistory(t testing.TB, seed uint64) *history {
 	if seed >= refSeed {
 		h.hasRefs, h.unusual = true, seed%2 == 0
 	}
+	h.asksUses = seed >= usesSeed
 	return h
 }
 
@@ -265,6 +268,9 @@ func (h *history) query(depth int) string {
 		return pick(h.Rand, a+" "+b, a+" "+b, "( "+a+" OR "+b+" )", "NOT ( "+a+" )", a+" NOT ( "+b+" )")
 	}
 	word := h.inSomeCase(pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...))
+	if h.asksUses && h.IntN(3) == 0 {
+		return pick(h.Rand, "uses:"+word, "uses:"+word, "uses:"+word, "-uses:"+word, fmt.Sprint("uses:rare", h.IntN(3000)))
+	}
 	if h.IntN(3) == 0 {
 		return pick(h.Rand, word, word, word+" case:yes", word+".go", `"func `+word+`("`, `/def\s+`+word+`/`, "symbol:"+word, "sym:/^(alp|bet)/",
 			word+" beta", word+" beta", word+" Beta case:yes", "symbol:"+pick(h.Rand, "Gamma.", "gamma::", "src.", "src.alpha.")+word)

@@ -11,12 +11,14 @@ import (
 
 // bestFirst returns a hit's lines in the order in which they earn a place. It scores every one.
 func (q *modelQuery) bestFirst(id blob.ID, hit modelHit) []uint32 {
-	spansLines := slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Positive && t.Kind.ReadsContent() && t.Pattern.Multiline })
+	spansLines := slices.ContainsFunc(q.Terms, func(t query.Term) bool {
+		return t.Positive && t.Kind.ReadsContent() && (t.Pattern.Multiline || t.Kind == query.Uses)
+	})
 	text := bytes.Split(q.contents[id].Bytes, []byte("\n"))
 	scores := map[uint32][]int{}
 	for _, number := range hit.lines {
 		line := text[number-1]
-		score := []int{oneIf(slices.Contains(hit.defining, number)), 0, 0, 0, 0}
+		score := []int{oneIf(slices.Contains(hit.defining, number) || slices.Contains(hit.using, number)), 0, 0, 0, 0}
 		for i, term := range q.Terms {
 			if spansLines || !term.Positive || term.Kind != query.Text && term.Kind != query.Content || !q.regexps[i].Match(line) {
 				continue

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
+	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -82,6 +83,8 @@ func (m *model) live(epoch uint64) (live []*modelPlace) {
 
 // modelHit is a file as a complete answer gives it.
 type modelHit struct {
+	// using are the lines that a uses: term gives.
+	using  []uint32
 	key    []byte
 	places []*modelPlace // best first
 	lines  []uint32
@@ -147,6 +150,20 @@ func (q *modelQuery) matchingLines(id blob.ID, term int) []uint32 {
 	return lines
 }
 
+// linesUsing goes through every name of the file, where a shard skims it.
+func (q *modelQuery) linesUsing(p *modelPlace, term int) (lines []uint32) {
+	content, grammar := q.contents[p.id].Bytes, symbols.GrammarOf(p.class.Language)
+	wanted, _ := q.Terms[term].Pattern.Literal()
+	definitions := symbols.Find(grammar, content, nil)
+	for name := range symbols.Names(grammar, content) {
+		definesIt := func(d symbols.Definition) bool { return d.Start == name.Start }
+		if string(content[name.Start:name.End]) == wanted && !slices.ContainsFunc(definitions, definesIt) {
+			lines = append(lines, uint32(bytes.Count(content[:name.Start], []byte("\n"))+1))
+		}
+	}
+	return lines
+}
+
 func (q *modelQuery) holds(p *modelPlace, i int) bool {
 	w := q.word(p.repo, q.view.ContentEpoch)
 	switch term := q.Terms[i]; term.Kind {
@@ -156,6 +173,8 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		return len(q.matchingLines(p.id, i)) > 0
 	case query.Symbol:
 		return len(q.definitions(p, i)) > 0
+	case query.Uses:
+		return len(q.linesUsing(p, i)) > 0
 	case query.Path:
 		return q.regexps[i].MatchString(p.path)
 	case query.Repo, query.Ref:
@@ -238,10 +257,15 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 func (q *modelQuery) addLines(hit *modelHit, at *modelPlace, unranked bool) {
 	q.addDefinitions(hit, at, unranked)
 	for i, term := range q.Terms {
-		if readsContent(term.Kind) && term.Kind != query.Symbol && term.Positive {
+		switch {
+		case !term.Positive:
+		case term.Kind == query.Uses:
+			hit.using = append(hit.using, q.linesUsing(at, i)...)
+		case term.Kind == query.Text, term.Kind == query.Content:
 			hit.lines = append(hit.lines, q.matchingLines(at.id, i)...)
 		}
 	}
+	hit.lines = append(hit.lines, hit.using...)
 	slices.Sort(hit.lines)
 	hit.lines = slices.Compact(hit.lines)
 	if !unranked {
@@ -317,7 +341,7 @@ func (q *modelQuery) obstaclesByShare(run scan.Run) (found query.Obstacles) {
 }
 
 func readsContent(kind query.Kind) bool {
-	return kind == query.Text || kind == query.Content || kind == query.Symbol
+	return kind == query.Text || kind == query.Content || kind == query.Symbol || kind == query.Uses
 }
 
 func tri(holds bool) query.Tri {

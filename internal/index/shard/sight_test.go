@@ -76,6 +76,7 @@ func guesses() map[string]string {
 		"regexes":                 anyOf(`/%s\s*\d/`, parts),
 		"lines":                   anyOf(`/%s\n/`, parts),
 		"one symbol":              "symbol:" + guessed.word,
+		"uses":                    anyOf("uses:%s", repeated(guessed.word)),
 		"symbols":                 anyOf("symbol:/%s/", parts),
 		"before common words":     "content:" + guessed.word + " " + anyOf("content:%s", common),
 		"after rarer words":       anyOf("/%s.*"+guessed.usual+"/", common),

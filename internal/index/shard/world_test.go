@@ -312,7 +312,7 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
 			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)
 			require.Equal(t, i < int(req.Inline), hit.File != nil)
-			if req.Detail.Unranked && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Symbol }) {
+			if req.Detail.Unranked && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Symbol || t.Kind == query.Uses }) {
 				w.checkLinesOfEachLocation(req, run, q, hit, want[got])
 			} else {
 				w.checkFile(req, run, hit, want[got])

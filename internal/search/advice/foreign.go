@@ -21,6 +21,7 @@ var synonyms = map[string]string{
 	"l": "lang", "languages": "lang", "filetype": "lang",
 	"c": "content", "full": "content", "text": "content",
 	"defs": "symbol", "def": "symbol", "definition": "symbol", "symbols": "symbol", "function": "symbol", "func": "symbol",
+	"refs": "uses", "references": "uses", "usages": "uses", "callers": "uses",
 }
 
 // unsupported lists other tools' qualifiers that Spur has nothing like, by the reason.
@@ -112,7 +113,7 @@ func translate(name, value, sign string) (advice, with string) {
 		}
 	case "regex", "regexp", "re":
 		return "A regex goes between slashes.", withPrefix(not, asRegex(strings.Trim(value, `"/`)))
-	case "refs", "references", "word":
+	case "word":
 		return `A regex with \b finds a whole word.`, withPrefix(not, wholeWord(strings.Trim(value, `"`)))
 	case "fork", "archived", "vendored", "generated":
 		// Other tools leave these out unless told "yes". There, only "only" keeps just them.

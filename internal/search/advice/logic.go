@@ -71,7 +71,7 @@ func exclusive(a, b query.Term) bool {
 // halfScoped finds "a OR b repo:x", whose qualifier limits only b.
 func halfScoped(r *review) *finding {
 	isScope := func(t query.Token) bool {
-		return t.Kind == query.TokenCase || t.Qualifier != "" && t.Qualifier != "content" && !t.IsSymbol()
+		return t.Kind == query.TokenCase || t.Qualifier != "" && t.Qualifier != "content" && !t.IsSymbol() && t.Qualifier != "uses"
 	}
 	tokens := r.Tokens[:len(r.Tokens)-1]
 	first := slices.IndexFunc(tokens, func(t query.Token) bool { return !isScope(t) })

@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/search/query"
@@ -22,7 +23,11 @@ var obstacleAdvice = []struct {
 // obstacleHints tells of the obstacles that a search found. It suggests no query, since none would find what was wanted.
 func obstacleHints(q *query.Query, found query.Obstacles) (hints []string) {
 	if found&query.NoDefinitions != 0 {
-		hints = append(hints, "Many files in scope are in a language whose definitions Spur doesn't know, so symbol: finds nothing in them. The name by itself does.")
+		kind := query.Uses
+		if slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Symbol && t.Positive }) {
+			kind = query.Symbol
+		}
+		hints = append(hints, "Many files in scope are in a language whose definitions Spur doesn't know, so "+kind.String()+": finds nothing in them. The name by itself does.")
 	}
 	for _, o := range obstacleAdvice {
 		if found&o.obstacle != 0 {

@@ -65,6 +65,8 @@ func (p refusal) finding() *finding {
 		remedy = p.likelyLanguage(t)
 	case query.RegexForName:
 		remedy = edit{t.ValueAt, t.End, t.Value} // What is left without the slashes is then reviewed as a name.
+	case query.NotAName:
+		remedy = p.likelyUsedName(t)
 	case query.BadRegex:
 		explained, mended := explainRegex(p.src, p.Fault)
 		return found(evident, explained.Hint, edit{t.ValueAt, t.End, "/" + mended + "/"})
@@ -128,6 +130,25 @@ func (p refusal) likelyCase(t query.Token) edit {
 		return p.missingValue(t)
 	}
 	return edit{t.At, t.End, query.Quote(p.src[t.At:t.End])}
+}
+
+// likelyUsedName takes the name out of uses:Cart.total(1). A workflow's uses:actions/checkout@v4 is taken for text.
+func (p refusal) likelyUsedName(t query.Token) edit {
+	name, _, _ := strings.Cut(strings.TrimLeft(strings.TrimSuffix(t.Value, "="), "@&*:."), "(")
+	switch {
+	case t.Form == query.Slashed && t.Negated:
+		return edit{t.At, t.ValueAt, "-content:"}
+	case t.Form == query.Slashed:
+		return edit{t.At, t.ValueAt, ""}
+	case strings.Contains(name, "/") && !t.Negated:
+		return edit{t.At, t.End, query.Quote("uses: " + t.Value)}
+	case !wholeName.MatchString(name) || strings.Contains(name, "/"):
+		return edit{}
+	}
+	if qualified := query.SplitName(name); qualified != nil {
+		name = qualified.Name
+	}
+	return edit{t.ValueAt, t.End, name}
 }
 
 // likelyClass mends the spelling of an is: value, or drops one that Spur has nothing like.

@@ -12,10 +12,10 @@ import (
 // regexAnchors turns the ends of a name into those of a word. A negated class stays as it is.
 var regexAnchors = strings.NewReplacer(`[^`, `[^`, `\$`, `\$`, `^`, `\b`, `$`, `\b`)
 
-// languageWithoutDefinitions finds a symbol: term beside a lang: or a path: whose files have none.
+// languageWithoutDefinitions finds a symbol: or uses: term beside a lang: or a path: whose files have none.
 func languageWithoutDefinitions(r *review, i int) *finding {
 	t := r.Tokens[i]
-	if !t.IsSymbol() || !r.Terms[r.termOf(t)].Positive {
+	if !t.IsSymbol() && t.Qualifier != "uses" || !r.Terms[r.termOf(t)].Positive {
 		return nil
 	}
 	for _, term := range r.Terms {
@@ -28,7 +28,7 @@ func languageWithoutDefinitions(r *review, i int) *finding {
 		if term.Kind == query.Path {
 			files = term.Pattern.String()
 		}
-		hint := fmt.Sprintf("Spur knows no definitions in %s files, so symbol: finds nothing there. The name by itself does.", brief(files))
+		hint := fmt.Sprintf("Spur knows no definitions in %s files, so %s: finds nothing there. The name by itself does.", brief(files), r.Terms[r.termOf(t)].Kind)
 		return found(evident, hint, edit{t.At, t.End, plainName(r, t)})
 	}
 	return nil
@@ -45,7 +45,7 @@ func languagesOf(term query.Term) []string {
 	return nil
 }
 
-// plainName writes a symbol: term as one that finds its name anywhere.
+// plainName writes such a term as one that finds its name anywhere.
 func plainName(r *review, t query.Token) string {
 	qualified := r.Terms[r.termOf(t)].Qualified
 	if qualified != nil {

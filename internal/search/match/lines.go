@@ -25,8 +25,8 @@ type Chunk struct {
 	Text []byte
 	// FirstLine counts from 1.
 	FirstLine uint32
-	// Defined are the names of definitions, in order. They count as matches, and mark their lines.
-	Defined []Name
+	// Names are definitions and uses, in order. They count as matches, and a definition marks its line.
+	Names []Name
 }
 
 // Name is a range of a chunk's text, within one line.
@@ -34,6 +34,7 @@ type Name struct {
 	Start, End int
 	// OnlyMarks leaves it out of the ranges. It must then begin with a match.
 	OnlyMarks bool
+	IsUse     bool
 }
 
 // Options says which of a file's matching lines to collect.
@@ -46,8 +47,8 @@ type Options struct {
 	MaxBytes int
 	// Place is an earlier Result's, for the same matchers and the same chunk. It spares searching what lies before.
 	Place []uint32
-	// DefinedFirst keeps room within MaxLines for the lines with Defined names. The only chunk must be the whole text.
-	DefinedFirst bool
+	// NamesFirst keeps room within MaxLines for the lines with Names. The only chunk must be the whole text.
+	NamesFirst bool
 	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
 }
@@ -72,14 +73,14 @@ type Collector struct {
 	// isNarrowed says that of the lines to come, only those in only are wanted.
 	isNarrowed bool
 	only       []uint32
-	// reserved counts the lines with Defined names that are still to come, and passedOver says that another gave way to them.
+	// reserved counts the lines with Names that are still to come, and passedOver says that another gave way to them.
 	reserved   int
 	passedOver bool
 
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
-	// defined are the names still to report in it.
-	defined []Name
+	// names are those still to report in it.
+	names []Name
 	// inLine are those of one wanted line.
 	inLine []Name
 	spans  []span
@@ -124,7 +125,7 @@ func linesWith(text []byte, names []Name) (count int) {
 
 // addOnlyLines searches each wanted line alone, and so passes over the matches between them.
 func (c *Collector) addOnlyLines(chunk Chunk) {
-	start, startLine, defined := 0, chunk.FirstLine, chunk.Defined
+	start, startLine, names := 0, chunk.FirstLine, chunk.Names
 	for _, number := range c.only {
 		start += lineOffset(Chunk{Text: chunk.Text[start:], FirstLine: startLine}, number)
 		startLine = number
@@ -133,12 +134,13 @@ func (c *Collector) addOnlyLines(chunk Chunk) {
 		}
 		end := start + lineOffset(Chunk{Text: chunk.Text[start:]}, 1)
 		c.inLine = c.inLine[:0]
-		for ; len(defined) > 0 && defined[0].Start < end; defined = defined[1:] {
-			if name := defined[0]; name.Start >= start {
-				c.inLine = append(c.inLine, Name{name.Start - start, name.End - start, name.OnlyMarks})
+		for ; len(names) > 0 && names[0].Start < end; names = names[1:] {
+			if name := names[0]; name.Start >= start {
+				name.Start, name.End = name.Start-start, name.End-start
+				c.inLine = append(c.inLine, name)
 			}
 		}
-		c.addLines(Chunk{Text: chunk.Text[start:end], FirstLine: number, Defined: c.inLine})
+		c.addLines(Chunk{Text: chunk.Text[start:end], FirstLine: number, Names: c.inLine})
 	}
 }
 
@@ -150,10 +152,10 @@ func (c *Collector) addLines(chunk Chunk) {
 	} else {
 		c.beginScans(chunk)
 	}
-	if c.options.DefinedFirst {
-		c.reserved = linesWith(chunk.Text, c.defined)
+	if c.options.NamesFirst {
+		c.reserved = linesWith(chunk.Text, c.names)
 	}
-	for len(c.scans)+len(c.defined) > 0 && c.work.err == nil {
+	for len(c.scans)+len(c.names) > 0 && c.work.err == nil {
 		first := c.firstMatch()
 		var line span
 		line.start, line.end = lineAround(chunk.Text, counted, first.start)
@@ -170,8 +172,8 @@ func (c *Collector) addLines(chunk Chunk) {
 			c.result.More = true
 			break
 		}
-		definesNothing := len(c.defined) == 0 || c.defined[0].Start >= line.end
-		if wanted && definesNothing && len(c.result.Lines)+c.reserved >= int(c.options.MaxLines) {
+		hasName := len(c.names) > 0 && c.names[0].Start < line.end
+		if wanted && !hasName && len(c.result.Lines)+c.reserved >= int(c.options.MaxLines) {
 			wanted, c.passedOver = false, true
 		}
 		// A Place wouldn't tell that a line has been passed over.
@@ -181,8 +183,8 @@ func (c *Collector) addLines(chunk Chunk) {
 		}
 		window := windowAround(chunk.Text, line, first)
 		c.takeSpans(line, window)
-		defines := c.takeDefined(line, window)
-		if defines && c.reserved > 0 {
+		defines := c.takeNames(line, window)
+		if hasName && c.reserved > 0 {
 			c.reserved--
 		}
 		if wanted {
@@ -218,7 +220,7 @@ func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
 }
 
 func (c *Collector) beginScans(chunk Chunk) {
-	c.defined = chunk.Defined
+	c.names = chunk.Names
 	skipped := 0
 	if c.isNarrowed && len(c.only) > 0 {
 		c.options.AfterLine = c.only[0] - 1
@@ -274,8 +276,8 @@ func compareSpans(a, b span) int { return cmp.Or(a.start-b.start, a.end-b.end) }
 
 func (c *Collector) firstMatch() span {
 	first := span{math.MaxInt, math.MaxInt}
-	if len(c.defined) > 0 {
-		first = span{c.defined[0].Start, c.defined[0].End}
+	if len(c.names) > 0 {
+		first = span{c.names[0].Start, c.names[0].End}
 	}
 	for i := range c.scans {
 		if match := (span{c.scans[i].start, c.scans[i].end}); compareSpans(match, first) < 0 {
@@ -327,13 +329,13 @@ func (c *Collector) takeSpans(line, window span) {
 	}
 }
 
-// takeDefined is takeSpans for the names of definitions. It reports whether the line has any.
-func (c *Collector) takeDefined(line, window span) (defines bool) {
-	for ; len(c.defined) > 0 && c.defined[0].Start < line.end; c.defined = c.defined[1:] {
-		if name := c.defined[0]; name.Start < window.end && !name.OnlyMarks {
+// takeNames is takeSpans for the names. It reports whether the line has a definition.
+func (c *Collector) takeNames(line, window span) (defines bool) {
+	for ; len(c.names) > 0 && c.names[0].Start < line.end; c.names = c.names[1:] {
+		if name := c.names[0]; name.Start < window.end && !name.OnlyMarks {
 			c.spans = append(c.spans, span{name.Start - window.start, min(name.End, window.end) - window.start})
 		}
-		defines = true
+		defines = defines || !c.names[0].IsUse
 	}
 	return defines
 }

@@ -178,7 +178,7 @@ func TestRangesStopAtTheWindow(t *testing.T) {
 }
 
 func TestDefinedNamesMarkTheirLinesAndLinesCanBeChosen(t *testing.T) {
-	chunk := Chunk{Text: []byte("name\nother\nname\nname\nfunc name\nname\n"), FirstLine: 1, Defined: []Name{{Start: 5, End: 10}, {Start: 26, End: 30}}}
+	chunk := Chunk{Text: []byte("name\nother\nname\nname\nfunc name\nname\n"), FirstLine: 1, Names: []Name{{Start: 5, End: 10}, {Start: 26, End: 30}}}
 	var c Collector
 	c.Start(compile(t, `name`), Options{MaxLines: 3})
 	_, err := c.Add(chunk)

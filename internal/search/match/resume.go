@@ -23,9 +23,9 @@ func (c *Collector) place(offset int, number uint32) []uint32 {
 func (c *Collector) resumeScans(chunk Chunk) (offset int, number uint32) {
 	place := c.options.Place
 	offset, number = int(place[0]), place[1]
-	c.defined = chunk.Defined
-	for len(c.defined) > 0 && c.defined[0].Start < offset {
-		c.defined = c.defined[1:]
+	c.names = chunk.Names
+	for len(c.names) > 0 && c.names[0].Start < offset {
+		c.names = c.names[1:]
 	}
 	for place = place[placeHead:]; len(place) >= placeEntry; place = place[placeEntry:] {
 		var s scan

@@ -28,6 +28,8 @@ const (
 	UnknownLanguage
 	RegexForName
 	BadRegex
+	// NotAName is a value of uses: that is a regex, or more than a name.
+	NotAName
 )
 
 // Fault is why a query doesn't parse. It unwraps to an *api.Error with the code invalid_query.

@@ -169,7 +169,7 @@ func opensGroup(s string) bool {
 }
 
 // CutQualifier returns the qualifier that s starts with, if any, and the length of
-// "-name:". A double colon, as in path::Path, is code. So is a ref: with no value, which is common in YAML.
+// "-name:". A double colon, as in path::Path, is code. So is a ref: or a uses: with no value, which is common in YAML.
 func CutQualifier(s string) (name string, length int) {
 	unsigned := strings.TrimPrefix(s, "-")
 	name, value, found := strings.Cut(unsigned, ":")
@@ -180,7 +180,7 @@ func CutQualifier(s string) (name string, length int) {
 	case "content", "symbol", "sym", "path", "repo", "org", "user", "language", "lang", "is", "case":
 		return name, len(s) - len(value)
 	}
-	if isRefQualifier(name) && value != "" && !isSpace(value[0]) && value[0] != ')' {
+	if (isRefQualifier(name) || name == "uses") && value != "" && !isSpace(value[0]) && value[0] != ')' {
 		return name, len(s) - len(value)
 	}
 	return "", 0

@@ -20,7 +20,7 @@ const (
 	Notebooks
 	// CROnlyFiles are one long line.
 	CROnlyFiles
-	// NoDefinitions are sources in a language in which symbol: finds nothing.
+	// NoDefinitions are sources in a language in which symbol: and uses: find nothing.
 	NoDefinitions
 	// LFSSources have the name of a text file, and hold only a pointer to Git LFS.
 	LFSSources
@@ -31,7 +31,7 @@ func (q *Query) Obstacles() (all Obstacles) {
 	for _, t := range q.Terms {
 		if t.Positive && t.Kind.ReadsContent() {
 			all |= BinarySources | LFSSources | obstaclesOf(t.Pattern.Regexp)
-			if t.Kind == Symbol {
+			if t.Kind == Symbol || t.Kind == Uses {
 				all |= NoDefinitions
 			}
 			if t.Pattern.Multiline {

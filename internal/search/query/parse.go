@@ -244,6 +244,11 @@ func (p *parser) term(t Token) (Term, error) {
 		return p.patternTerm(Content, t)
 	case "symbol", "sym":
 		return p.patternTerm(Symbol, t)
+	case "uses":
+		if err := p.checkUsedName(t); err != nil {
+			return Term{}, err
+		}
+		return p.patternTerm(Uses, t)
 	case "path":
 		return p.patternTerm(Path, t)
 	case "ref", "rev", "branch":
@@ -263,6 +268,8 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 			return Term{}, Invalid(p.src, t.At, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
 		}
 		pattern, err = regexPattern(t.Value, p.exactCase)
+	case kind == Uses:
+		pattern = usedNamePattern(t.Value)
 	case t.Form == Bare && kind == Path && isGlob(t.Value):
 		pattern, err = globPattern(t.Value, p.exactCase)
 	default:

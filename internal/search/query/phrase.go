@@ -57,7 +57,9 @@ func (q *Query) Passage() (p Passage, ok bool) {
 		}
 	}
 	isText := func(term int) bool { return q.Terms[term].Kind == Text }
-	isOutside := func(t Term) bool { return t.Kind == Content || t.Kind == Symbol || t.Kind == Text && !t.Positive }
+	isOutside := func(t Term) bool {
+		return t.Kind == Content || t.Kind == Symbol || t.Kind == Uses || t.Kind == Text && !t.Positive
+	}
 	if slices.ContainsFunc(q.Terms, isOutside) || !q.Requires(isText) {
 		return p, false
 	}

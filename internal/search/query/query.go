@@ -34,6 +34,7 @@ const (
 	Text Kind = iota // the content or the path
 	Content
 	Symbol // the name in a definition, by the language of the location
+	Uses   // a name in code, by that language too, outside its definitions
 	Path
 	Repo
 	Org
@@ -52,7 +53,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "path", "repo", "org", "language", "ref",
+	"text", "content", "symbol", "uses", "path", "repo", "org", "language", "ref",
 	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
@@ -62,7 +63,7 @@ func ClassNames() []string { return kindNames[Vendored:] }
 func (k Kind) String() string { return kindNames[k] }
 
 // ReadsContent reports whether a term of this kind depends on a file's text.
-func (k Kind) ReadsContent() bool { return k == Text || k == Content || k == Symbol }
+func (k Kind) ReadsContent() bool { return k == Text || k == Content || k == Symbol || k == Uses }
 
 // NamesRepos reports whether terms of this kind choose repositories by name.
 func (k Kind) NamesRepos() bool { return k == Repo || k == Org }
@@ -70,7 +71,7 @@ func (k Kind) NamesRepos() bool { return k == Repo || k == Org }
 // Term is one test of a file at a location.
 type Term struct {
 	Kind Kind
-	// Pattern is set for Text, Content, Symbol and Path.
+	// Pattern is set for Text, Content, Symbol, Uses and Path.
 	Pattern *Pattern
 	// Name is in lower case for Repo and Org, and is Linguist's own name for Language. For Ref it is the value as typed.
 	Name string
@@ -92,7 +93,7 @@ func (t Term) String() string {
 	switch t.Kind {
 	case Text:
 		return t.Pattern.String()
-	case Content, Symbol, Path:
+	case Content, Symbol, Uses, Path:
 		return t.Kind.String() + ":" + t.Pattern.String()
 	case Repo, Org, Language:
 		if strings.ContainsAny(t.Name, ` "\()`) {

@@ -36,11 +36,12 @@ var keywords = func() map[string]bool {
 func isWordByte(b byte) bool { return syntax.IsWordChar(rune(b)) }
 
 // namesOf returns the names of each term. Only positive terms that read content, and match within a line, have any.
+// A uses: term has none, since every use is as good as another.
 func namesOf(q *query.Query) []Names {
 	spellings := make([][]string, len(q.Terms))
 	var skipped map[string]bool
 	for i, term := range q.Terms {
-		if term.Positive && term.Kind.ReadsContent() && !term.Pattern.Multiline {
+		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses && !term.Pattern.Multiline {
 			spellings[i] = spellingsOf(term.Pattern)
 		}
 		for _, spelling := range spellings[i] {

@@ -3,6 +3,7 @@ package symbols
 import (
 	"bytes"
 	"iter"
+	"regexp/syntax"
 	"strings"
 )
 
@@ -19,17 +20,20 @@ type Name struct {
 // Names yields the names of a decoded text in order. Those in an interpolation and in a macro's body count as code.
 // It reads the text once, as far as it is asked to.
 func Names(g Grammar, text []byte) iter.Seq[Name] {
-	return func(yield func(Name) bool) {
-		if g == None || g > Component {
-			return
-		}
-		r := &nameReader{lexer: newLexer(g, text), yield: yield}
-		r.names = r
-		if g == Component {
-			r.readComponent()
-		} else {
-			r.readCode(r.read)
-		}
+	return func(yield func(Name) bool) { readNames(g, text, nil, yield) }
+}
+
+// readNames is Names, less some that the skimmer doesn't want, if there is one.
+func readNames(g Grammar, text []byte, s *skimmer, yield func(Name) bool) {
+	if g == None || g > Component {
+		return
+	}
+	r := &nameReader{lexer: newLexer(g, text), skimmer: s, yield: yield}
+	r.names = r
+	if g == Component {
+		r.readComponent()
+	} else {
+		r.readCode(r.read)
 	}
 }
 
@@ -49,6 +53,7 @@ func NameAt(g Grammar, text []byte, offset int) (Name, bool) {
 // nameReader turns tokens into names. The lexer shows it the tokens within strings too, which it otherwise passes over.
 type nameReader struct {
 	*lexer
+	skimmer *skimmer
 	yield   func(Name) bool
 	stopped bool
 	// last is the latest name, and afterLast the start of the first token after it that isn't a ?, ! or &, or 0.
@@ -59,10 +64,18 @@ type nameReader struct {
 func (r *nameReader) read() {
 	for !r.stopped && r.next() {
 		r.readToken()
+		if r.skimmer != nil && !r.stopped {
+			r.stopped = !r.skimmer.skim(r.lexer)
+		}
 	}
 }
 
 func (r *nameReader) readToken() {
+	if r.stopped || r.skimmer != nil && !r.skimmer.reach(r.end) {
+		r.stopped = true
+		r.end = len(r.text) // That ends each string around the token too.
+		return
+	}
 	if r.afterLast == 0 && r.kind != '?' && r.kind != '!' && r.kind != '&' { // as in a?.b, a!.b and a&.b
 		r.afterLast = r.start
 	}
@@ -78,6 +91,9 @@ func (r *nameReader) readToken() {
 
 func (r *nameReader) emit(name Name) {
 	if r.stopped || name.Start >= name.End || name.Start < r.last.End {
+		return
+	}
+	if syntax.IsWordChar(rune(r.at(name.Start-1))) && syntax.IsWordChar(rune(r.text[name.Start])) { // the rest of a shell's \ls
 		return
 	}
 	r.last, r.afterLast = name, 0
@@ -118,10 +134,13 @@ func (r *nameReader) hasRubySign() bool {
 	return isAnyOf(r.at(r.end), '?', '!') && !isOperator && r.at(r.start-1) != '@'
 }
 
-// isPartOfLiteral reports whether the current word is a string's prefix, as in r"a", or a number's end, as in 1.e5.
+// isPartOfLiteral reports whether the current word is a string's prefix, as in r"a", or the end of a regex or a number, as in /a/g and 1.e5.
 func (r *nameReader) isPartOfLiteral() bool {
 	if after := r.at(r.end); after == '"' || after == '\'' || after == '#' && r.grammar == Rust {
 		return r.isStringPrefix(r.bytesOf(r.token))
+	}
+	if r.previous.kind == literal && r.previous.end == r.start && (r.grammar == JavaScript || r.grammar == Ruby) {
+		return r.at(r.start-1) == '/' || r.at(r.previous.start) == '%'
 	}
 	if r.previous.kind != '.' || r.previous.end != r.start || r.afterLast == r.previous.start || !r.isWordAt(r.start-2) {
 		return r.grammar == PHP && r.is("php") && r.at(r.start-1) == '?'

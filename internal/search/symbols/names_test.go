@@ -24,7 +24,7 @@ var namesCases = []struct {
 	{Go, "cli.Main(f().x, \"s\", `t`, 'u', 1.e5, 0x1.fp3, a...) // c\n/* d */ b.\n\tnext", "cli cli.Main f .x a b b.next"},
 	{Python, `a.b(r"c", f"d {e.f!r:>{g}} {{h}} {i["j"]:k} \N{DASH} \{l}", 1.e5, 1.5.real, m[::n]) # o`, "a a.b e e.f g i l .real m n"},
 	{Python, "f'''{a != b}\n{ {c: d}[e] }''' if'{x}' else rf'\\N{y}'", "a b c d e if else y"},
-	{JavaScript, "a?.b(`c ${d.e} f`, /g/, ...h, $i!.j, k => l)", "a a.b d d.e h $i $i.j k l"},
+	{JavaScript, "a?.b(`c ${d.e} f`, /g/i, ...h, $i!.j, k => l)", "a a.b d d.e h $i $i.j k l"},
 	{Ruby, "a.save! if b&.empty? && c!=d && @e?1:2 # f\n$g; \"h #{i}\"; '#{j}'; %W[k #{l}]; %w[#{m}]; N::O", "a a.save! if b b.empty? c d e $g i l N N.O"},
 	{Ruby, "a(<<~X, <<~'Y')\n b #{c}\nX\n #{d}\nY\ne", "a c e"},
 	{Rust, `print!("{a}", b::c, r#"d"#, b'e', r#type, f..g, self.0.h); fn i<'j>() -> K`, "print b b.c type f g self .h fn i K"},
@@ -83,4 +83,5 @@ func checkNames(t *testing.T, g Grammar, text []byte) {
 		}
 		done = name.End
 	}
+	checkUses(t, g, text)
 }

@@ -80,7 +80,7 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 	if err != nil {
 		return nil, fmt.Errorf("term %s: %w", node, err)
 	}
-	if positive && (node.Op == OpText || node.Op == OpContent || node.Op == OpSymbol) {
+	if positive && (node.Op == OpText || node.Op == OpContent || node.Op == OpSymbol || node.Op == OpUses) {
 		m.positive = append(m.positive, c)
 	}
 	return c, nil
@@ -175,7 +175,7 @@ func (c *compiled) holds(doc Doc) bool {
 		return c.pattern.MatchString(doc.Path) || c.inContent(doc.Text)
 	case OpContent:
 		return c.inContent(doc.Text)
-	case OpSymbol:
+	case OpSymbol, OpUses:
 		return Language(doc.Path) == "Go" && c.inContent(doc.Text)
 	case OpPath, OpGlob:
 		return c.pattern.MatchString(doc.Path)
@@ -195,7 +195,7 @@ func (c *compiled) holds(doc Doc) bool {
 func (c *compiled) inContent(text *Text) bool {
 	found, known := c.found[text]
 	if !known {
-		if c.wholeText || c.Op == OpSymbol {
+		if c.wholeText || c.Op == OpSymbol || c.Op == OpUses {
 			c.eachMatch(text, func(int, [2]int) { found = true })
 		} else {
 			found = slices.ContainsFunc(text.Lines, c.pattern.MatchString)
@@ -211,6 +211,14 @@ func (c *compiled) eachMatch(text *Text, each func(line int, span [2]int)) {
 		for i, line := range text.Lines {
 			if name, start := definedBy(line); name != "" && c.pattern.MatchString(name) {
 				each(i, [2]int{start, start + len(name)})
+			}
+		}
+		return
+	}
+	if c.Op == OpUses {
+		for i, line := range text.Lines {
+			if start, ok := useIn(line, c.Value); ok {
+				each(i, [2]int{start, start + len(c.Value)})
 			}
 		}
 		return

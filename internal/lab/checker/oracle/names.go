@@ -7,19 +7,23 @@ import (
 	"strings"
 )
 
-// names occur in no word of the generator's, and only in Source's three kinds of line. So the oracle
-// knows all their definitions without a parser. They differ from each other in case or by a suffix.
+// names occur in no word of the generator's, and only in Source's few kinds of line. So the oracle
+// knows all their definitions and uses without a parser. They differ from each other in case or by a suffix.
 var names = []string{"OpenWidget", "openWidget", "OpenWidgets", "drainQueue"}
 
 // definition is the one form in which Source defines a name. It means nothing in the generator's other languages.
 var definition = regexp.MustCompile(`^var (\w+) int$`)
 
-// Source returns a file that defines or mentions some names, and has mark in a comment.
+// usePrefix begins the one form in which Source uses a name.
+const usePrefix = "var _ = "
+
+// Source returns a file that defines, uses or mentions some names, and has mark in a comment.
 func (g Generator) Source(mark string) string {
 	lines := []string{"// " + mark}
 	for range 1 + g.IntN(5) {
 		name := Pick(g, names...)
-		lines = append(lines, Pick(g, "var "+name+" int", "// see "+name+" here", "// see "+name, "// re"+name+"ed"))
+		lines = append(lines, Pick(g, "var "+name+" int", "// see "+name+" here", "// see "+name, "// re"+name+"ed",
+			usePrefix+name, usePrefix+name+" // "+name, usePrefix+`" `+name+` "`))
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
@@ -29,11 +33,12 @@ func (g Generator) SourcePath() string {
 	return Pick(g, folders...) + Pick(g, Pick(g, names...), "w1", "w2") + Pick(g, ".go", Pick(g, extensions...))
 }
 
-// NameTerm returns a search for a name, or for its definitions. A symbol: term must not be put
+// NameTerm returns a search for a name, its definitions or its uses. The last two must not be put
 // under OR or NOT, since Lines knows no file's language.
 func (g Generator) NameTerm() Node {
 	name := Pick(g, names...)
-	term := Pick(g, Term(OpText, name), Term(OpText, name), Term(OpSymbol, name), Regex(OpSymbol, "^"+name+`\w*$`))
+	inGo := And(Term(OpUses, name), Term(OpLanguage, "go")) // Source's comments are code in other languages.
+	term := Pick(g, Term(OpText, name), Term(OpText, name), inGo, Term(OpSymbol, name), Regex(OpSymbol, "^"+name+`\w*$`))
 	term.Variant = g.OneIn(3)
 	return term
 }
@@ -54,6 +59,12 @@ func definedBy(line string) (name string, start int) {
 		return "", 0
 	}
 	return line[match[2]:match[3]], match[2]
+}
+
+// useIn returns where a line of Go uses a name, if it does.
+func useIn(line, name string) (start int, ok bool) {
+	code, _, _ := strings.Cut(line, " //")
+	return len(usePrefix), code == usePrefix+name
 }
 
 // Defines reports whether a line of the file at this path defines the name, in any case.

@@ -22,6 +22,7 @@ const (
 	OpText     Op = "text"
 	OpContent  Op = "content"
 	OpSymbol   Op = "symbol"
+	OpUses     Op = "uses"
 	OpPath     Op = "path"
 	OpGlob     Op = "glob"
 	OpRepo     Op = "repo"
@@ -86,7 +87,7 @@ func (n Node) String() string {
 		return "NOT " + kid.within(OpNot)
 	case OpText:
 		return n.pattern()
-	case OpContent, OpPath:
+	case OpContent, OpUses, OpPath:
 		return string(n.Op) + ":" + n.pattern()
 	case OpSymbol:
 		return n.spelling("symbol:", "sym:") + n.pattern()

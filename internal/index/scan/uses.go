@@ -1,0 +1,134 @@
+package scan
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+// A uses: term is planned and probed as its whole word is, and its truth says only whether the content has that word.
+// Where the comments and strings are isn't stored. So a file that has the word is read whole, and lexed up to
+// the first use, once for each grammar of the locations that are asked about.
+
+// stepsToLex is what lexing a byte counts as, in steps of a matcher. Real code takes 2 to 4 ns.
+const stepsToLex = 3
+
+// usesKnown evaluates a uses: term without reading content.
+func (f *file) usesKnown(term int, grammar symbols.Grammar) query.Tri {
+	switch {
+	case f.truth[term] == query.No || grammar == symbols.None:
+		return query.No
+	case !f.symbols[term].asked.Covers(segment.GrammarsOf(grammar)):
+		return query.Maybe
+	}
+	return tri(f.symbols[term].holds.Covers(segment.GrammarsOf(grammar)))
+}
+
+// verifyUses settles a uses: term for a grammar, after probe.
+func (f *file) verifyUses(term int, grammar symbols.Grammar, on *account) query.Tri {
+	if f.usesKnown(term, grammar) != query.Maybe || f.verify(term, on) != query.Yes {
+		return f.usesKnown(term, grammar)
+	}
+	f.readBy(segment.GrammarsOf(grammar))
+	// Which copy has a grammar's definitions depends on private pushes too. So the text counts even if it is at hand.
+	f.read(wholeText)
+	on.countVerified(f.text)
+	holds := false
+	for range f.usesOf(f.patterns[term].usedNames, grammar, on) {
+		holds = true
+		break
+	}
+	if f.err != nil {
+		return query.Maybe
+	}
+	f.symbols[term].settle(grammar, holds)
+	return tri(holds)
+}
+
+// usesOf yields those in the text buffer, which must be the whole text. It ends early if the request must stop.
+func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) iter.Seq2[int, int] {
+	var definitions []symbols.Definition
+	for _, d := range f.definitions {
+		if d.Grammar == grammar {
+			definitions = append(definitions, d.Definition)
+		}
+	}
+	return symbols.Uses(grammar, f.text, definitions, names, func(read int) bool {
+		on.countSteps(read * (stepsToLex + len(names) - 1))
+		return f.err == nil
+	})
+}
+
+// auditUses settles the uses: terms for the best location that may match, and then for the next, until one still may.
+// Only the caller's locations choose the grammars.
+func (a *auditor) auditUses() {
+	for a.err == nil {
+		best := a.best(false, 1)
+		if len(best) == 0 {
+			return
+		}
+		grammar := grammarAt(best[0])
+		open := slices.IndexFunc(a.contentTerms, func(term int) bool {
+			return a.Terms[term].Kind == query.Uses && a.usesKnown(term, grammar) == query.Maybe
+		})
+		if open < 0 {
+			return
+		}
+		a.verifyUses(a.contentTerms[open], grammar, &a.account)
+	}
+}
+
+// expectedForUses is what auditUses may be charged for one term.
+func (a *auditor) expectedForUses() time.Duration {
+	return time.Duration(a.cursors.segment.Info(a.doc).RawSize) * (cost.TextByte + stepsToLex*cost.MatchStep)
+}
+
+// usedNames returns those of the terms that give lines and that the file uses.
+func (d *describer) usedNames(grammar symbols.Grammar) (names []string) {
+	for _, term := range d.lineTerms {
+		if d.Terms[term].Kind == query.Uses && d.verifyUses(term, grammar, &d.uncharged) == query.Yes {
+			names = append(names, d.patterns[term].usedNames...)
+		}
+	}
+	return names
+}
+
+// addUses adds to a chunk of the whole text the uses that a collector with these options may show, and those of
+// one more line, which tell it that there are more. A file may have millions, so the rest aren't listed.
+func (d *describer) addUses(chunk *match.Chunk, names []string, grammar symbols.Grammar, options match.Options) {
+	// A line weighs this much more than the distance between the uses that are kept of it, at the least.
+	const leastWeight = 32
+	marked := slices.Clone(chunk.Names)
+	at := lineCounter{text: d.text}
+	var lines, lastLine uint32
+	var firstInLine, lastStart, weight int
+	for start, end := range d.usesOf(names, grammar, &d.uncharged) {
+		line := uint32(at.lineOf(start)) + 1
+		if line <= options.AfterLine || line == lastLine && start-firstInLine > match.MaxLine {
+			continue
+		}
+		if line != lastLine {
+			// Keeping room for uses takes their number, even if they are for a later piece.
+			isFull := !options.NamesFirst && weight-(match.MaxLine+leastWeight) > options.MaxBytes
+			if isFull {
+				break
+			}
+			lines, lastLine, firstInLine, lastStart = lines+1, line, start, start
+			weight += leastWeight
+		}
+		weight, lastStart = weight+start-lastStart, start
+		marked = append(marked, match.Name{Start: start, End: end, IsUse: true})
+		if lines > options.MaxLines {
+			break
+		}
+	}
+	slices.SortFunc(marked, func(a, b match.Name) int { return cmp.Compare(a.Start, b.Start) })
+	chunk.Names = marked
+}

@@ -1,0 +1,141 @@
+package symbols
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
+
+const (
+	// paceEvery is the bytes that Uses reads between calls of pace, unless one token is longer. That takes about 0.1 ms.
+	paceEvery = 32 << 10
+	// Searching searchedPerRead bytes for a name takes about as long as reading one.
+	searchedPerRead = 16
+)
+
+// Uses yields the start and the end of each of a text's Names that is one of some names, and none of its definitions.
+// Those are what Find gave. It reads no further than the last place where a name's bytes occur.
+//
+// pace is told how many more bytes have been read, now and then and at the end. It reports whether to go on.
+func Uses(g Grammar, text []byte, definitions []Definition, names []string, pace func(read int) bool) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		later := definitions
+		s := newSkimmer(text, names, pace)
+		readNames(g, text, s, func(name Name) bool {
+			if !s.reach(name.End) { // Those in a string are no tokens.
+				return false
+			}
+			if !slices.ContainsFunc(names, func(wanted string) bool { return wanted == string(text[name.Start:name.End]) }) {
+				return true
+			}
+			for len(later) > 0 && later[0].Start < name.Start {
+				later = later[1:]
+			}
+			isDefinition := len(later) > 0 && later[0].Start == name.Start
+			return isDefinition || yield(name.Start, name.End)
+		})
+		pace(s.unpaced)
+	}
+}
+
+// skimmer lets a nameReader pass over code that holds none of the wanted names.
+//
+// Only comments and strings decide whether a later word is code, and each of those begins with a byte of the class
+// opener. So the reader makes tokens only at an opener, and where the bytes of a wanted name occur.
+type skimmer struct {
+	// text is whole, even while the reader is kept to a part of it.
+	text  []byte
+	names [][]byte
+	// occurrences has the next one of each name, or the text's length. nearest is the least of them.
+	occurrences []int
+	nearest     int
+	// stop is the opener or the occurrence that the reader is going to.
+	stop int
+
+	pace func(read int) bool
+	// reached is how far the reader has come, and unpaced the bytes that pace has yet to hear of.
+	reached, unpaced int
+}
+
+func newSkimmer(text []byte, names []string, pace func(read int) bool) *skimmer {
+	const unknown = -1
+	s := &skimmer{text: text, nearest: unknown, stop: unknown, pace: pace}
+	for _, name := range names {
+		s.names, s.occurrences = append(s.names, []byte(name)), append(s.occurrences, unknown)
+	}
+	return s
+}
+
+// reach notes how far the text has been read, and reports whether to go on.
+func (s *skimmer) reach(offset int) bool {
+	read := max(offset-s.reached, 0)
+	s.reached += read
+	return s.count(read)
+}
+
+func (s *skimmer) count(read int) bool {
+	s.unpaced += read
+	if s.unpaced < paceEvery {
+		return true
+	}
+	read, s.unpaced = s.unpaced, 0
+	return s.pace(read)
+}
+
+// nextOccurrence returns the first of any name from an offset on, or the text's length. Offsets must not fall.
+func (s *skimmer) nextOccurrence(from int) int {
+	if s.nearest >= from {
+		return s.nearest
+	}
+	for i, name := range s.names {
+		if s.occurrences[i] >= from {
+			continue
+		}
+		s.occurrences[i] = len(s.text)
+		if n := bytes.Index(s.text[from:], name); n >= 0 {
+			s.occurrences[i] = from + n
+		}
+		if !s.count((s.occurrences[i] - from) / searchedPerRead) {
+			return len(s.text)
+		}
+	}
+	s.nearest = slices.Min(s.occurrences)
+	return s.nearest
+}
+
+// skim moves a lexer on, to shortly before its next stop. It reports whether there is more to find.
+func (s *skimmer) skim(l *lexer) bool {
+	if l.end <= s.stop || l.heredocs.count > 0 { // A heredoc's body begins at a newline, which is no opener.
+		return true
+	}
+	occurrence := s.nextOccurrence(l.end)
+	if occurrence == len(s.text) {
+		return false
+	}
+	plain, classes := l.text[:min(occurrence, len(l.text), l.end+paceEvery)], l.classes
+	stop := l.end
+	for stop < len(plain) && classes[plain[stop]] != opener {
+		stop++
+	}
+	s.stop = stop
+	// In these languages, the tokens before an opener decide what it opens: a regex, or a string with code in it.
+	if stop == len(plain) || l.grammar == JavaScript || l.grammar == Ruby || l.grammar == Python {
+		stop = l.startOfContext(stop)
+	}
+	if stop > l.end {
+		l.token = token{start: stop, end: stop, kind: ';'}
+	}
+	return true
+}
+
+// startOfContext returns a place from which the tokens just before i come out right. No opener may lie between the current token and i.
+func (l *lexer) startOfContext(i int) int {
+	backOver := func(blanks bool) {
+		for i > l.end && (l.text[i-1] <= ' ') == blanks {
+			i--
+		}
+	}
+	backOver(true)
+	backOver(false)
+	return i
+}

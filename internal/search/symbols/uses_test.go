@@ -1,0 +1,99 @@
+package symbols
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func startsOfUses(g Grammar, text []byte, definitions []Definition, names ...string) (starts []int) {
+	for start := range Uses(g, text, definitions, names, func(int) bool { return true }) {
+		starts = append(starts, start)
+	}
+	return starts
+}
+
+// checkUses compares skimming with reading every token, for the first, the middle and the last of a text's names.
+func checkUses(t *testing.T, g Grammar, text []byte) {
+	var names []string
+	starts := map[string][]int{}
+	for name := range Names(g, text) {
+		spelling := string(text[name.Start:name.End])
+		if starts[spelling] == nil {
+			names = append(names, spelling)
+		}
+		starts[spelling] = append(starts[spelling], name.Start)
+	}
+	if len(names) == 0 {
+		return
+	}
+	for _, name := range slices.Compact([]string{names[0], names[len(names)/2], names[len(names)-1]}) {
+		if got := startsOfUses(g, text, nil, name); !slices.Equal(got, starts[name]) {
+			t.Fatalf("grammar %d skims to %.20q at %v, and reads it at %v, in %.300q", g, name, got, starts[name], text)
+		}
+	}
+}
+
+func TestUses(t *testing.T) {
+	// A ^ stands before each use.
+	for _, c := range []struct {
+		grammar     Grammar
+		names, text string
+	}{
+		{None, "run", "run()"},
+		{Go, "Run", "// Run runs\nfunc Run() { ^Run(); run(); Runs(); a.^Run(\"Run\") }"},
+		{Go, "a b", "var a, b = 1, 2\nvar c = ^b + ^a"},
+		{Python, "run", "def run():\n  '''run'''\n  return f'run {^run()}'"},
+		{Ruby, "save", "def save!; ^save; end\ndef save=(a); end\nb.save!\nb.^save = 1"},
+		{Ruby, "save!", "def save!; save; end\nb.^save!"},
+		{Rust, "save", "macro_rules! save { () => {} }\n^save!();"},
+		{C, "run", "int ^run();\n#define GO ^run()\nint run() {}"},
+		{PHP, "run", "<?php function run($run) { ^run(); }"},
+		{Shell, "do", "do-it; ^do"},
+	} {
+		var want []int
+		text := c.text
+		for strings.Contains(text, "^") {
+			want = append(want, strings.Index(text, "^"))
+			text = strings.Replace(text, "^", "", 1)
+		}
+		got := startsOfUses(c.grammar, []byte(text), Find(c.grammar, []byte(text), nil), strings.Fields(c.names)...)
+		assert.Equal(t, want, got, c.text)
+	}
+}
+
+func TestUsesReportsItsWorkOftenAndStopsWhenTold(t *testing.T) {
+	for _, c := range []struct {
+		grammar     Grammar
+		head, piece string
+	}{
+		{Go, "", "a "}, {Go, "", "("}, {Go, "", `"" `}, {JavaScript, "", "a/"}, {JavaScript, "`${", "("}, {Python, `f"{`, "1,"}, {Component, "", "{1}"},
+	} {
+		text := []byte(c.head + strings.Repeat(c.piece, 20*paceEvery/len(c.piece)) + " last")
+		calls := 0
+		pace := func(read int) bool {
+			require.Less(t, read, 3*paceEvery, c)
+			calls++
+			return calls < 5
+		}
+		for range Uses(c.grammar, text, nil, []string{"last"}, pace) {
+			require.Fail(t, "it went on", c)
+		}
+		require.Equal(t, 6, calls, c)
+	}
+}
+
+func TestUsesDoesNotLexPastTheLastOccurrence(t *testing.T) {
+	text, total := []byte("first()\n"+strings.Repeat("other(\"a\")\n", 1000)), 0
+	pace := func(read int) bool {
+		total += read
+		return true
+	}
+	for start := range Uses(Go, text, nil, []string{"first"}, pace) {
+		require.Zero(t, start)
+	}
+	require.Less(t, total, len(text)/10)
+}
