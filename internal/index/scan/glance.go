@@ -58,8 +58,8 @@ func (r *request) mayGlance() bool {
 
 // lookAtRuledOut brings those shards back, for work that needs all of their locations.
 func (r *request) lookAtRuledOut() {
-	r.shards = slices.DeleteFunc(slices.Clone(r.held), func(s *shardView) bool { return !s.isRuledOut })
-	r.look()
+	ruledOut := slices.DeleteFunc(slices.Clone(r.held), func(s *shardView) bool { return !s.isRuledOut })
+	r.look(ruledOut)
 	r.shards = r.held
 }
 

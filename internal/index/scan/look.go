@@ -16,16 +16,16 @@ import (
 // A request makes its own sights from the shard's Sights, in a few nanoseconds for each private file that the caller
 // reads, and in at most a few bits for each file of the shard. Nothing of them outlasts it.
 
-// look finds the sights of every shard. They are those of the content epoch, which ranks go by. If the request must
+// look finds the sights of some shards. They are those of the content epoch, which ranks go by. If the request must
 // stop first, it is left blind: it has an error, and must read no index even after it resumes.
-func (r *request) look() {
+func (r *request) look(shards []*shardView) {
 	// No query could spare this work, so it doesn't make a round less brief.
 	spendLimit := r.spendLimit
 	r.spendLimit = 0
 	if own := r.run.Ranker.Lists; own != nil && own.GetCardinality() <= fewLists {
 		r.fewOwnLists = own.ToArray()
 	}
-	for _, s := range r.shards {
+	for _, s := range shards {
 		if r.refScope != nil && r.refScope.selectsRefs() {
 			s.guard(s.joinRefs)
 		}
