@@ -22,24 +22,25 @@ const (
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
 // caller may leave any number of the last for a later entry.
-func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64) {
+func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 	if s.roster.placed.Len() == 0 {
 		return nil
 	}
 	waits := make(map[uint64]pushWait, len(s.waits))
+	rest := &unpublished{pending: pending}
 	for _, queue := range pending {
 		for _, push := range queue {
-			wait, isOver := s.review(push, s.waits[push.Push.Seq])
+			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
 			waits[push.Push.Seq] = wait
 			if !isOver {
 				break
 			}
-			seqs = append(seqs, push.Push.Seq)
+			rest.publish(push.Push.Seq)
 		}
 	}
 	s.waits = waits
-	slices.Sort(seqs)
-	return seqs
+	slices.Sort(rest.chosen)
+	return rest.chosen
 }
 
 // pushWait is what the last decision found of a pending push.
@@ -52,7 +53,7 @@ type pushWait struct {
 }
 
 // review returns a push's wait as it is now, and whether that is over.
-func (s *survey) review(push *state.Pending, wait pushWait) (_ pushWait, isOver bool) {
+func (s *survey) review(push *state.Pending, wait pushWait, rest *unpublished) (_ pushWait, isOver bool) {
 	least, first := staged, wait.slowest
 	for step := range push.Shards {
 		i := (first + step) % len(push.Shards)
@@ -71,7 +72,10 @@ func (s *survey) review(push *state.Pending, wait pushWait) (_ pushWait, isOver 
 	if wait.ready.IsZero() {
 		wait.ready = s.now
 	}
-	return wait, !s.isWithinGrace(push, wait, least)
+	if s.isWithinGrace(push, wait, least) {
+		return wait, false
+	}
+	return wait, least == staged || !s.wouldStrand(push, rest)
 }
 
 func (s *survey) isWithinGrace(push *state.Pending, wait pushWait, progress staging) bool {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,34 @@ func TestAReportIsAWatermarkWithExceptions(t *testing.T) {
 		require.Equal(t, want, stateOf(report, push), seq)
 	}
 	require.True(t, isAtWork(&wire.ReplicaReport{UnderWayFrom: 3}))
+}
+
+func TestTwinsThatEachLackAnotherPushAreNotBothLeftBehind(t *testing.T) {
+	f := newFarm(t, 1, 2)
+	f.add(1, 1)
+	f.settle(2)
+	s := &survey{Leader: f.leader, now: f.now, meta: f.meta}
+	s.findInSync()
+	twins := s.synced.At(0).reports
+	require.Len(t, twins, 2)
+	pending := map[uint32][]*state.Pending{}
+	for i, twin := range twins {
+		seq := uint64(i + 1)
+		twin.Pushes = map[uint64]wire.PushState{seq: wire.PushState_FAILING}
+		pending[uint32(seq)] = []*state.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}}, Shards: []uint32{0}, Since: f.now}}
+	}
+	publishAfterTheGrace := func() []uint64 {
+		require.Empty(t, s.publishable(pending))
+		s.now = s.now.Add(time.Hour)
+		return s.publishable(pending)
+	}
+	first := publishAfterTheGrace()
+	require.Len(t, first, 1)
+	delete(pending, uint32(first[0]))
+	require.Empty(t, publishAfterTheGrace(), "the twin that has the other push can't apply it")
+
+	twins[first[0]-1].Pushes = nil
+	require.Len(t, s.publishable(pending), 1, "it has caught up")
 }
 
 // BenchmarkBacklog times a decision in an import. Three seconds of pushes are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
