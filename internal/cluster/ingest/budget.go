@@ -15,7 +15,7 @@ import (
 const (
 	// arrivingMemory keeps the starts of bodies off the disk, unless forty of the largest wait at once. An import's turns take a third of it.
 	arrivingMemory = 48 << 20
-	// smallMemory is for sixty of the largest small pushes, which is more than the groups being stored hold. A usual one needs none of it.
+	// smallMemory is for sixty of the largest small pushes, which is twice what the groups being stored hold. A usual one needs none of it.
 	// With arrivingMemory, the gateway's caches and its garbage, it must stay well under 1 GB.
 	smallMemory = 128 << 20
 	// largeMemory is for ten imports, or one of 2 M files and six more.

@@ -12,13 +12,15 @@ const (
 	leastInterval = 40 * time.Millisecond
 	mostInterval  = 150 * time.Millisecond
 	// The groups of all packers together are clusterInterval apart, unless they fill sooner. But none waits for over mostClusterInterval.
-	clusterInterval, mostClusterInterval = 10 * time.Millisecond, 400 * time.Millisecond
+	clusterInterval, mostClusterInterval = 10 * time.Millisecond, 600 * time.Millisecond
+	// An import's bytes leave a store less time for requests. So each packerBytes a second beyond what leastPackers take adds importInterval.
+	importInterval = 25 * time.Millisecond
 	// Groups of under fullMembers are smallInterval apart on average, after the first smallBurst, so that light traffic makes few objects too.
 	fullMembers   = 16
 	smallInterval = 250 * time.Millisecond
 	smallBurst    = 16
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
-	groupBytes = 8 << 20
+	groupBytes = 16 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
 	groupWrites = 4
 	// peakMemory is how long a peak of concurrent pushes is remembered. Until then, later

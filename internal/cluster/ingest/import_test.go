@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,6 +52,33 @@ func TestAStoreThatTakesASecondForEachWriteStillCarriesAnImport(t *testing.T) {
 		t.Log(perSecond, "MB a second")
 		require.Greater(t, perSecond, int64(30))
 	})
+}
+
+func TestOnlyInAnImportDoPushesOfSeveralMegabytesShareTheirObjects(t *testing.T) {
+	for bytesPerSecond, wantObjects := range map[int]int{0: 2, 25 << 20: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			const fileBytes, files = 100_000, 3 * shareBytes / 2 / 100_000
+			f := newFleet(t, 16)
+			g := f.gateways[0]
+			g.packers.choose(bytesPerSecond*int(rateMemory.Seconds()), nil)
+			g.groups.closed, g.groups.peak, g.groups.peakAt = time.Now(), fullMembers, time.Now()
+			var pushes sync.WaitGroup
+			for i := range 2 {
+				pushes.Go(func() {
+					_, err := g.Push(t.Context(), Sender{}, body(repoNumber(i), bulk("v", files, fileBytes)...), "", false)
+					assert.NoError(t, err)
+				})
+			}
+			synctest.Wait()
+			if wantObjects == 1 {
+				assert.Less(t, g.budget.large.free(), int64(largeMemory-2*files*fileBytes), "what waits for its group is still charged")
+			}
+			pushes.Wait()
+			objects := slices.Compact([]string{f.accepts[0].Bundles[0].Object, f.accepts[1].Bundles[0].Object})
+			require.Len(t, objects, wantObjects)
+			require.EqualValues(t, largeMemory, g.budget.large.free())
+		})
+	}
 }
 
 func TestPushesThatWaitForMemoryKeepOthersInLine(t *testing.T) {

@@ -23,8 +23,7 @@ const (
 	bundleBytes = 24 << 20
 	// uploadsPerPush keep up with parsing on a slow store, and leave spare memory to other pushes.
 	uploadsPerPush = 4
-	// shareBytes is the largest push that shares an object with others. For a larger one, a request of
-	// its own adds little to the cost of storing it.
+	// shareBytes is the largest push that shares an object with others, except in an import. A larger one would delay them.
 	shareBytes = 2 << 20
 	// shareAge keeps a slow push out of groups, whose objects would take its old epoch.
 	shareAge = 10 * time.Second
@@ -180,7 +179,7 @@ func (o *output) upload() error {
 
 // flush starts storing the last part, unless it is one for a group.
 func (o *output) flush() error {
-	if size := o.open.size(); size == 0 || size <= shareBytes && time.Since(o.begun) < shareAge {
+	if size := o.open.size(); size == 0 || size <= o.in.packers.largestShared() && time.Since(o.begun) < shareAge {
 		return nil
 	}
 	return o.upload()

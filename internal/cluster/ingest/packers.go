@@ -65,21 +65,46 @@ func (in *Ingester) ListGateways(addresses []string) {
 	in.packers.gateways = addresses
 }
 
-// count returns how many packers there should be. The caller holds mu.
+// The caller of rate, needed, count and interval holds mu.
+
+// rate returns this gateway's bytes a second.
+func (p *packers) rate(now time.Time) float64 {
+	return p.bytes.at(now, rateMemory) / rateMemory.Seconds()
+}
+
+// needed returns the cluster's bytes a second, in packerBytes.
+func (p *packers) needed(now time.Time) float64 {
+	return p.rate(now) * float64(len(p.gateways)) / packerBytes
+}
+
+// count returns how many packers there should be.
 func (p *packers) count(now time.Time) int {
-	needed := p.bytes.at(now, rateMemory) / rateMemory.Seconds() * float64(len(p.gateways)) / packerBytes
 	count := leastPackers
-	for float64(count) < needed && count < len(p.gateways) {
+	for float64(count) < p.needed(now) && count < len(p.gateways) {
 		count *= 2
 	}
 	return min(count, len(p.gateways))
+}
+
+func (p *packers) interval(now time.Time) time.Duration {
+	forBytes := time.Duration(max(0, p.needed(now)-leastPackers) * float64(importInterval))
+	return min(time.Duration(p.count(now))*clusterInterval+forBytes, mostClusterInterval)
 }
 
 // leastInterval returns how far apart this gateway's groups should be, for the store to get no more of them from many packers than from a few.
 func (p *packers) leastInterval() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(time.Duration(p.count(time.Now()))*clusterInterval, mostClusterInterval)
+	return p.interval(time.Now())
+}
+
+// largestShared returns the size up to which a part joins a group. An import's groups are so large that a larger one than usual hardly delays the others.
+func (p *packers) largestShared() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	usualGroup := int(p.rate(now) * p.interval(now).Seconds())
+	return min(max(shareBytes, usualGroup), groupBytes/2)
 }
 
 // choose returns the packer for a part of so many bytes, or "" if it is this gateway.

@@ -226,7 +226,7 @@ func (p *push) pin(ctx context.Context) {
 // returns the new commit with the runs that it keeps of the old one.
 func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	defer observe(inResolve, time.Now())
-	defer p.holdOnly(0)
+	defer func() { p.holdOnly(p.out.open.size()) }() // A last part that is for a group has yet to be stored.
 	first, err := p.admit(ctx)
 	if err != nil {
 		return nil, err
