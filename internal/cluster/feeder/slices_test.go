@@ -69,7 +69,7 @@ func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 			go func() { _ = r.Follow(&wire.FollowRequest{Shards: []uint32{shard}}, stream) }()
 		}
 		synctest.Wait()
-		// The push touches the even shards. It is followed by an entry each millisecond.
+		// The push touches the even shards. It is followed by another of its bundle each millisecond.
 		push := &wire.Push{Bundles: []*wire.BundleRef{ref}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0, 2, 4, 6))}
 		require.NoError(t, r.feed.add([]*wire.Update{{Epoch: 1, Accepted: []*wire.Push{push}}}))
 		synctest.Wait()
@@ -86,7 +86,7 @@ func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 		require.EqualValues(t, 1, store.gets.Load())
 
 		for epoch := uint64(2); epoch <= entries; epoch++ {
-			require.NoError(t, r.feed.add([]*wire.Update{{Epoch: epoch}}))
+			require.NoError(t, r.feed.add([]*wire.Update{{Epoch: epoch, Accepted: []*wire.Push{push}}}))
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(r.tick())
@@ -94,7 +94,9 @@ func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 		sent, updates := streams[0].sent, 1
 		require.LessOrEqual(t, len(sent), topology.TickBurst+int(entries*time.Millisecond/r.tick()))
 		for len(sent) > 0 {
-			updates += len((<-sent).Updates)
+			tick := <-sent
+			updates += len(tick.Updates)
+			require.Empty(t, tick.Slices, "the pushes that share a bundle get its slice once")
 		}
 		require.Equal(t, entries, updates)
 	})

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -17,6 +18,8 @@ const (
 	// A tick carries up to tickBytes of slices, from bundles that have none larger than smallSlice.
 	// A process asks for any other slice itself, when it has the memory.
 	smallSlice, tickBytes = 512 << 10, 2 << 20
+	// RememberedSlices is the bytes of a stream's last slices that aren't sent again. In an import that is two seconds of a wide cluster's.
+	RememberedSlices = 1 << 20
 	// slicesWait is how long a tick waits for its slices. A gateway that is slow to give them then delays only its own pushes.
 	slicesWait = 50 * time.Millisecond
 )
@@ -28,6 +31,8 @@ type follower struct {
 	shards *roaring.Bitmap
 	// after is the last epoch that was sent.
 	after uint64
+	// sent names the last slices.
+	sent *lru.Cache[wire.SliceKey, struct{}]
 }
 
 // Follow implements wire.FeederServer.
@@ -35,6 +40,7 @@ func (f *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 	done := f.demand.open(req.Shards)
 	defer done()
 	process := &follower{Feeder: f, stream: stream, shards: roaring.BitmapOf(req.Shards...), after: req.After}
+	process.sent = lru.New[wire.SliceKey, struct{}](RememberedSlices)
 	ticks := rate.NewLimiter(rate.Every(f.tick()), topology.TickBurst)
 	for {
 		if err := ticks.Wait(stream.Context()); err != nil {
@@ -115,6 +121,10 @@ func (f *follower) gatherSlices(ctx context.Context, updates []*update) (slices 
 	var mu sync.Mutex
 	room := tickBytes
 	for _, want := range smallSlicesOf(updates, f.shards) {
+		key := wire.SliceKey{Object: want.ref.Object, Shard: want.shard}
+		if _, isSent := f.sent.Get(key); isSent {
+			continue
+		}
 		reads.Go(func() {
 			span, _ := f.readSpan(ctx, want.ref, want.shard) // The process asks for it, and hears of the failure then.
 			data, found := span[want.shard]
@@ -122,6 +132,7 @@ func (f *follower) gatherSlices(ctx context.Context, updates []*update) (slices 
 			defer mu.Unlock()
 			if found && len(data) <= room {
 				room -= len(data)
+				f.sent.Add(key, struct{}{}, len(data))
 				slices = append(slices, &wire.StoredSlice{Object: want.ref.Object, Shard: want.shard, Data: data})
 			}
 		})

@@ -61,6 +61,8 @@ type share struct {
 	ref *wire.BundleRef
 }
 
+func (s share) key() wire.SliceKey { return wire.SliceKey{Object: s.ref.Object, Shard: s.slice} }
+
 // weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
 func (s share) weight(cores float64) int64 {
 	bytes := cmp.Or(s.ref.LargestSlice, s.push.Bytes/uint64(len(s.push.Bundles)))
@@ -232,27 +234,40 @@ func (n *Node) keepSlices(stored []*wire.StoredSlice) {
 	}
 }
 
-// fetch returns this shard's slice of a bundle. Each attempt asks the next feeder.
+// fetch returns this shard's slice of a bundle.
 func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout time.Duration) (*wire.Slice, error) {
-	ref := part.ref
-	if data, ok := r.feed.delivered.Take(wire.SliceKey{Object: ref.Object, Shard: part.slice}); ok {
-		return bundle.DecodeSlice(ref, data)
-	}
-	slicesFetched.Inc()
-	resp, left, err := r.feed.feeders.readSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: part.slice}, attempt, timeout)
-	ctx, cancel := context.WithTimeout(ctx, left)
-	defer cancel()
-	data := resp.GetData()
-	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
-		data, err = r.readOwnStore(ctx, ref, part.slice)
-	}
+	data, err := r.fetchStored(ctx, part, attempt, timeout)
+	isOnlyBundle := len(part.push.Bundles) == 1
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
-	case len(data) == 0 && len(part.push.Bundles) == 1:
-		return nil, fmt.Errorf("bundle %s lacks a slice that its push names: %w", ref.Object, errUnreadable)
+		return nil, fmt.Errorf("bundle %s: %w", part.ref.Object, err)
+	case len(data) == 0 && isOnlyBundle:
+		return nil, fmt.Errorf("bundle %s lacks a slice that its push names: %w", part.ref.Object, errUnreadable)
 	case len(data) == 0:
 		return &wire.Slice{}, nil
 	}
-	return bundle.DecodeSlice(ref, data)
+	slice, err := bundle.DecodeSlice(part.ref, data)
+	if err == nil && isOnlyBundle {
+		r.feed.used.Add(part.key(), data, len(data))
+	}
+	r.feed.delivered.Take(part.key()) // Only now, so that another push of the bundle finds it in one or the other.
+	return slice, err
+}
+
+// fetchStored returns that slice as it is stored. Unless the process has it, each attempt asks the next feeder.
+func (r *replica) fetchStored(ctx context.Context, part share, attempt int, timeout time.Duration) ([]byte, error) {
+	if data, ok := r.feed.delivered.Get(part.key()); ok {
+		return data, nil
+	}
+	if data, ok := r.feed.used.Get(part.key()); ok {
+		return data, nil
+	}
+	slicesFetched.Inc()
+	resp, left, err := r.feed.feeders.readSlice(ctx, &wire.SliceRequest{Bundle: part.ref, Shard: part.slice}, attempt, timeout)
+	ctx, cancel := context.WithTimeout(ctx, left)
+	defer cancel()
+	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
+		return r.readOwnStore(ctx, part.ref, part.slice)
+	}
+	return resp.GetData(), err
 }
