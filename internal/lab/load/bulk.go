@@ -24,6 +24,8 @@ const (
 	originPatience                       = time.Minute
 	// A file that is sent, and a request, are as much work for a loader as so many files that are only named.
 	sentFileWork, repoWork = 20, 50
+	// An origin of largeOrigin files takes a busy loader some seconds to write.
+	largeOrigin = 500
 )
 
 // Bulk loads a part of a corpus. Run again, it skips the repositories that are there.
@@ -70,8 +72,8 @@ func Range(n int) iter.Seq[int] {
 type family struct {
 	origin int
 	forks  []int
-	// pushed is closed once the origin is acknowledged.
-	pushed chan struct{}
+	// ownFiles counts the files that the origin sends.
+	ownFiles int
 }
 
 // families returns those of the part, and how many repositories they have. Each goes to the part that has least work so far.
@@ -83,18 +85,22 @@ func (b *Bulk) families(c *corpus.Corpus) (own []*family, repos int) {
 			byOrigin[origin].forks = append(byOrigin[origin].forks, index)
 			continue
 		}
-		byOrigin[index] = &family{origin: index, pushed: make(chan struct{})}
+		byOrigin[index] = &family{origin: index}
 		all = append(all, byOrigin[index])
 	}
 	work := make([]int, b.Part.count())
 	for _, f := range all {
 		least := slices.Index(work, slices.Min(work))
 		origin := c.Repo(f.origin)
-		work[least] += sentFileWork*origin.OwnLen() + (repoWork+origin.Len())*(1+len(f.forks))
+		f.ownFiles = origin.OwnLen()
+		work[least] += sentFileWork*f.ownFiles + (repoWork+origin.Len())*(1+len(f.forks))
 		if least == b.Part.index {
 			own, repos = append(own, f), repos+1+len(f.forks)
 		}
 	}
+	// A large origin that began last would end long after all others.
+	lastFifth := own[len(own)-len(own)/5:]
+	slices.SortStableFunc(lastFifth, func(a, b *family) int { return b.ownFiles/largeOrigin - a.ownFiles/largeOrigin })
 	return own, repos
 }
 
@@ -121,29 +127,35 @@ func (b *Bulk) Run(ctx context.Context, h *Host) error {
 	}
 	// Origins cost bytes and forks cost lookups, so they go side by side.
 	both, loading := errgroup.WithContext(ctx)
-	both.Go(func() error { return b.origins(loading, h, families) })
-	both.Go(func() error { return b.forks(loading, h, families) })
+	pushed := make(chan *family, len(families))
+	both.Go(func() error { return b.origins(loading, h, families, pushed) })
+	both.Go(func() error { return b.forks(loading, h, pushed) })
 	if err := both.Wait(); err != nil || !hasMonorepo {
 		return err
 	}
 	return b.repo(ctx, h, h.Corpus.Monorepo())
 }
 
-func (b *Bulk) origins(ctx context.Context, h *Host, families []*family) error {
+// origins sends each family on once its origin is acknowledged, so that no fork waits behind a slower origin than its own.
+func (b *Bulk) origins(ctx context.Context, h *Host, families []*family, pushed chan<- *family) error {
+	defer close(pushed)
 	return Each(ctx, b.Concurrency, slices.Values(families), func(ctx context.Context, f *family) error {
-		defer close(f.pushed)
-		return b.repo(ctx, h, h.Corpus.Repo(f.origin))
+		if err := b.repo(ctx, h, h.Corpus.Repo(f.origin)); err != nil {
+			return err
+		}
+		pushed <- f
+		return nil
 	})
 }
 
 // forks pushes each once its origin is searchable, so that it can name that one's blobs.
-func (b *Bulk) forks(ctx context.Context, h *Host, families []*family) error {
+func (b *Bulk) forks(ctx context.Context, h *Host, pushed <-chan *family) error {
 	type fork struct {
 		index       int
 		awaitOrigin func() error
 	}
 	all := func(yield func(fork) bool) {
-		for _, f := range families {
+		for f := range pushed {
 			awaitOrigin := sync.OnceValue(func() error { return f.awaitOrigin(ctx, h) })
 			for _, index := range f.forks {
 				if !yield(fork{index, awaitOrigin}) {
@@ -162,11 +174,6 @@ func (b *Bulk) forks(ctx context.Context, h *Host, families []*family) error {
 
 // awaitOrigin gives up after originPatience, since a load needs no shard to be up.
 func (f *family) awaitOrigin(ctx context.Context, h *Host) error {
-	select {
-	case <-f.pushed:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	name, giveUp := h.Corpus.Repo(f.origin).Name, time.Now().Add(originPatience)
 	pauses := wait.Doubling(firstOriginPause, longestOriginPause)
 	for {
