@@ -154,7 +154,8 @@ func (b *tab) press(keys string) { b.t.Helper(); b.do(chromedp.KeyEvent(keys)) }
 // would be typed even though the page prevents that.
 func (b *tab) shortcut(key string) {
 	b.t.Helper()
-	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: key, Text: key})
+	text := strings.ReplaceAll(key, "Enter", "\r")
+	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: key, Text: text})
 	require.NoError(b.t, err)
 }
 

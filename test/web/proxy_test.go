@@ -4,6 +4,7 @@ package web_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"log"
 	"net/http"
@@ -50,6 +51,17 @@ func refuse(response *http.Response, code, hint string) error {
 	response.StatusCode = refusal.Status()
 	response.Header.Del("Set-Cookie")
 	return replaceJSON(response, api.ErrorResponse{Error: refusal})
+}
+
+// loseAShard marks an answer as lacking one of two shards.
+func loseAShard(response *http.Response) error {
+	var answer map[string]any
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return err
+	}
+	answer["partial"], answer["partial_reasons"] = true, []string{api.ReasonShardsMissing}
+	answer["shards"] = api.Shards{Total: 2, Missing: 1}
+	return replaceJSON(response, answer)
 }
 
 func isCall(response *http.Response, method, endpoint string) bool {

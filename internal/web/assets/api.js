@@ -34,6 +34,8 @@ export async function atOrAfter(snapshot, ask) {
   }
 }
 
+// A person would rather wait a little than be told that shards are missing.
+export const timeoutMS = 3000;
 // A search gives up after 3 s, unless it is a broad one, so a request that takes this long deserves a word.
 const slowMS = 5000;
 // Longer than any of the gateway's own timeouts.
@@ -101,10 +103,11 @@ export async function request(url, options = {}) {
     const response = await open(url, { ...options, signal });
     // A large file may take longer than that to arrive.
     clearTimeout(giveUpTimer);
-    const body = await response.text().catch(() => {
+    const bytes = await response.arrayBuffer().catch(() => {
       throw unavailable("The answer was cut off.", "Check your connection, then try again.");
     });
-    return { headers: response.headers, body };
+    // text() would drop a U+FEFF at the start, which the server counts among a file's bytes.
+    return { headers: response.headers, body: new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes) };
   } finally {
     clearTimeout(slowTimer);
     clearTimeout(giveUpTimer);

@@ -1,6 +1,7 @@
 // The file view and the folder view.
 import { apiURL, atOrAfter, call, Refusal } from "./api.js";
 import { count, h, hostLink } from "./dom.js";
+import { fileFinder } from "./finder.js";
 import { chosen, fileLines } from "./lines.js";
 import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
 import { notice, refusalNotice } from "./notices.js";
@@ -48,7 +49,7 @@ function heading(place, urlOf, controls = [], ...warnings) {
   const crumbs = [parentOf(place.repo), ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
   const commit = !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit));
-  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), refPicker(place, urlOf), ...controls, commit, ...warnings);
+  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), refPicker(place, urlOf), fileFinder(place), ...controls, commit, ...warnings);
 }
 
 /**
@@ -94,7 +95,7 @@ export async function fileView({ params, signal, position }) {
   const headers = "error" in answer ? answer.error instanceof Refusal && answer.error.headers : answer.headers;
   const header = (/** @type {string} */ key) => (headers && headers.get(key)) || "";
   const pattern = header("Spur-Web-Url");
-  const snapshot = "error" in answer ? asked.snapshot : answer.snapshot;
+  const snapshot = header("Spur-Snapshot") || asked.snapshot;
   const place = { ...asked, snapshot, commit: decodeURIComponent(header("Spur-Commit")), blob: shortBlob(header("Spur-Blob")) };
   const onHost = hostLink(hostURL(pattern, place, 0));
   if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, fileURL, [onHost]), refusalNotice(answer.error)), failed: true };
@@ -106,7 +107,7 @@ export async function fileView({ params, signal, position }) {
   const lines = answer.body.split("\n");
   if (lines.at(-1) === "") lines.pop();
   // Once the snapshot has expired, the blob id lets only the same text through.
-  const rawURL = apiURL(`file?${placeQuery({ ...place, commit: "", snapshot: header("Spur-Snapshot"), blob: header("Spur-Blob") })}&or_latest=true`);
+  const rawURL = apiURL(`file?${placeQuery({ ...place, commit: "", blob: header("Spur-Blob") })}&or_latest=true`);
   const { from, to } = chosen();
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));
@@ -116,7 +117,7 @@ export async function fileView({ params, signal, position }) {
     onMark: (choice) => onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to)),
     // Lines that are chosen here are of this commit, and the address must say so for whoever gets it.
     onChoice: () => {
-      renameView(fileURL({ ...place, snapshot: header("Spur-Snapshot") }) + location.hash);
+      renameView(fileURL(place) + location.hash);
       if (warning) warning.remove();
       measureBars();
     },

@@ -1,4 +1,5 @@
 // The header's search box and theme button, and the keyboard.
+import { endCompletion, startCompletion } from "./complete.js";
 import { byId } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
 import { step } from "./position.js";
@@ -10,6 +11,7 @@ export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 /** @param {string} query */
 export function setQuery(query) {
   queryBox.value = query;
+  endCompletion();
   showCase();
 }
 
@@ -63,6 +65,7 @@ export function startControls() {
   byId("case").addEventListener("click", toggleCase);
   for (const example of byId("help").querySelectorAll("a")) example.href = searchURL(example.text);
   addEventListener("keydown", onKey);
+  startCompletion();
   startTheme();
 }
 
@@ -79,6 +82,7 @@ function onKey(event) {
   else if (event.key === "k") step(-1);
   else if (event.key === "f") focusFilters();
   else if (event.key === "l") select(document.querySelector("#lines"));
+  else if (event.key === "t") document.getElementById("finder")?.showPopover();
   else if (event.key === "w") document.getElementById("refs")?.showPopover();
   else return;
   event.preventDefault();

@@ -46,6 +46,24 @@ export function parsePlace(params) {
   return { repo: params.get("repo") ?? "", bytes, snapshot: params.get("snapshot") ?? "", commit: params.get("commit") ?? "", blob: params.get("blob") ?? "" };
 }
 
+/**
+ * @param {API.Location} location
+ * @param {string} snapshot
+ * @returns {Place}
+ */
+export function placeOf({ repo, path, path_base64, commit }, snapshot, blob = "") {
+  return { repo, bytes: toBytes(path, path_base64), commit, snapshot, blob: shortBlob(blob) };
+}
+
+/**
+ * The fragment of a link to a matching line. If that is too long to show whole, it also names the match's columns.
+ * @param {API.Line} line
+ */
+export function matchFragment({ number, offset, ranges: [range] }) {
+  if (offset === 0 || !range) return `#L${number}`;
+  return `#L${number}C${offset + range[0] + 1}-L${number}C${offset + range[1] + 1}`;
+}
+
 /** @param {Place} place */
 export const fileURL = (place) => `/file?${placeQuery(place)}`;
 

@@ -92,6 +92,16 @@ export function coverageNotices(answer, job, again) {
 }
 
 /**
+ * The notices for a query that the page wrote, about a commit that it names. So hints and lag don't apply.
+ * @param {Pick<API.Coverage, "partial_reasons" | "shards">} answer
+ * @param {() => unknown} again
+ */
+export function gapNotices(answer, again) {
+  const noLag = { repos: 0, max_seconds: 0, behind: [] };
+  return coverageNotices({ ...answer, hint: undefined, suggestion: undefined, lag: noLag, stale: undefined }, "search", again);
+}
+
+/**
  * Lists the first few names, and counts the rest.
  * @param {string[]} names
  * @param {number} total

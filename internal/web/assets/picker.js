@@ -1,6 +1,7 @@
 // Leads from a file or a folder to the same path in another branch or tag.
 import { call } from "./api.js";
 import { fill, h } from "./dom.js";
+import { menu } from "./menu.js";
 import { refusalNotice } from "./notices.js";
 import { compareRefs, refLabel, shortRef, splitName } from "./refs.js";
 
@@ -16,14 +17,8 @@ import { compareRefs, refLabel, shortRef, splitName } from "./refs.js";
  */
 export function refPicker(place, urlOf) {
   const { parent, ref } = splitName(place.repo);
-  const input = h("input", { placeholder: "Find a branch or tag", "aria-label": "Find a branch or tag", autocapitalize: "off", spellcheck: "false", enterkeyhint: "go" });
-  const form = h("form", {}, input);
-  const list = h("ul", {});
-  const note = h("div", { class: "note", role: "status" });
-  const panel = h("div", { id: "refs", popover: "", role: "dialog", "aria-label": "Branches and tags" }, form, list, note);
   /** @type {Choice[]} */
   let choices = [];
-  let loaded = Promise.resolve();
 
   const showMatches = () => {
     if (choices.length === 0) return;
@@ -45,19 +40,7 @@ export function refPicker(place, urlOf) {
     }
   };
 
-  panel.addEventListener("beforetoggle", ({ newState }) => {
-    if (newState !== "open") return;
-    input.value = "";
-    input.autofocus = true; // Any earlier, and the browser would also try it as the view loads.
-    loaded = load();
-  });
-  panel.addEventListener("keydown", (event) => moveFocus(event, [input, ...list.querySelectorAll("a")]));
-  input.addEventListener("input", showMatches);
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
-    await loaded; // A name may be typed before the list has come.
-    if (panel.matches(":popover-open")) list.querySelector("a")?.click();
-  });
+  const { panel, input, list, note } = menu("refs", "Find a branch or tag", { opened: load, typed: showMatches });
   const opener = h("button", { type: "button", popovertarget: "refs", title: "Choose a branch or tag (w)" }, refLabel(ref));
   return h("div", { class: "picker" }, opener, panel);
 }
@@ -86,16 +69,4 @@ function choicesOf({ branch, refs }, { repo, bytes }, urlOf) {
 function matching(choices, typed) {
   const found = choices.filter(({ label }) => label.toLowerCase().includes(typed.toLowerCase()));
   return found.toSorted((a, b) => Number(b.label === typed) - Number(a.label === typed));
-}
-
-/**
- * @param {KeyboardEvent} event
- * @param {HTMLElement[]} stops
- */
-function moveFocus(event, stops) {
-  event.stopPropagation(); // The page's own keys would act behind the list.
-  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-  if (!step) return;
-  event.preventDefault();
-  stops[stops.findIndex((stop) => stop === event.target) + step]?.focus();
 }

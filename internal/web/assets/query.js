@@ -59,3 +59,9 @@ export function qualifier(name, value) {
  * @param {string} text
  */
 export const escapeRegex = (text) => text.replace(/[^\p{L}\w-]/gu, (c) => (/[./]/.test(c) ? `\\${c}` : `\\x{${c.codePointAt(0)?.toString(16)}}`));
+
+/**
+ * The term that finds one file.
+ * @param {string} path
+ */
+export const exactPath = (path) => `path:/(?s-i)\\A${escapeRegex(path)}\\z/`;

@@ -2,9 +2,9 @@
 import { atOrAfter, search } from "./api.js";
 import { codeBlock } from "./code.js";
 import { button, count, h, hostLink } from "./dom.js";
-import { fileURL, hostURL, navigate, retryView, shortBlob, toBytes, treeURL } from "./links.js";
+import { fileURL, hostURL, matchFragment, navigate, placeOf, retryView, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
-import { editQuery, escapeRegex, qualifier } from "./query.js";
+import { editQuery, exactPath, qualifier } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf, shortRef } from "./refs.js";
 
 // A result starts with this many lines, so that several files fit on a screen. The server chooses the best, so no more are asked for.
@@ -28,7 +28,7 @@ const fullContextBytes = 1021;
  */
 export function resultCard(result, origin) {
   const [first] = result.locations;
-  const place = placeOf(first, origin, result.blob);
+  const place = placeOf(first, origin.snapshot, result.blob);
   const title = pathLink(first, matchURL(place, bestLine(result.lines)));
   title.classList.add("stop");
   const inHeader = byFile(result.locations)[0].slice(0, refsInHeader);
@@ -67,19 +67,13 @@ function differentMatches({ text, ranges }) {
  * @param {API.Line[]} lines
  * @param {Origin} origin
  */
-const hostLinkOf = (location, lines, origin) => hostLink(hostURL(origin.webURLs?.[location.repo], placeOf(location, origin), bestLine(lines)?.number ?? 0));
+const hostLinkOf = (location, lines, origin) => hostLink(hostURL(origin.webURLs?.[location.repo], placeOf(location, origin.snapshot), bestLine(lines)?.number ?? 0));
 
 /**
- * Links to a matching line. If that is too long to show whole, the link also names the match's columns.
  * @param {import("./links.js").Place} place
  * @param {API.Line | undefined} line
  */
-function matchURL(place, line) {
-  if (!line) return fileURL(place);
-  const { number, offset, ranges: [range] } = line;
-  if (offset === 0 || !range) return `${fileURL(place)}#L${number}`;
-  return `${fileURL(place)}#L${number}C${offset + range[0] + 1}-L${number}C${offset + range[1] + 1}`;
-}
+const matchURL = (place, line) => fileURL(place) + (line ? matchFragment(line) : "");
 
 /**
  * Runs what a button on a card asks for, and shows a failure beside the button.
@@ -107,18 +101,10 @@ function moreButton(label, action) {
 const changedNote = () => h("p", { class: "more" }, "This file has changed, or couldn't be searched just now. ", button("Search again", "link", retryView));
 
 /**
- * @param {API.Location} location
- * @param {Origin} origin
- */
-function placeOf({ repo, path, path_base64, commit }, { snapshot }, blob = "") {
-  return { repo, bytes: toBytes(path, path_base64), commit, snapshot, blob: shortBlob(blob) };
-}
-
-/**
- * @param {API.Location} location
+ * @param {{path: string}} file
  * @param {string} href
  */
-function pathLink({ path }, href) {
+export function pathLink({ path }, href) {
   const nameStart = path.lastIndexOf("/") + 1;
   return h("a", { class: "path", href }, path.slice(0, nameStart), h("b", {}, path.slice(nameStart)));
 }
@@ -131,7 +117,7 @@ function pathLink({ path }, href) {
  * @returns {HTMLElement[]}
  */
 function linesOf(result, origin, shown) {
-  const place = placeOf(result.locations[0], origin, result.blob);
+  const place = placeOf(result.locations[0], origin.snapshot, result.blob);
   const linkTo = (/** @type {number} */ number) => {
     const line = result.lines.find((line) => line.number === number);
     return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
@@ -183,7 +169,7 @@ async function withMoreLines(result, { request, snapshot }) {
   const [{ repo, path }] = result.locations;
   const inRepo = await editQuery(request.query, { require: qualifier("repo", parentOf(repo)) });
   const inRef = inRepo.selects_refs ? await editQuery(inRepo.query, { require: refFilter(refOf(repo)) }) : inRepo;
-  const { query } = await editQuery(inRef.query, { require: `path:/(?s-i)\\A${escapeRegex(path)}\\z/` });
+  const { query } = await editQuery(inRef.query, { require: exactPath(path) });
   const { answer: page } = await atOrAfter(snapshot, (at) => search({ ...request, query, cursor: "", snapshot: at, max_lines: mostLines }));
   const found = page.results.find(({ blob }) => blob === result.blob);
   return found && { ...found, locations: result.locations };
@@ -222,7 +208,7 @@ const byFile = (locations) => [...Map.groupBy(locations, ({ repo, path, path_bas
  */
 function placeRow(copies, result, origin) {
   const [first] = copies;
-  const href = matchURL(placeOf(first, origin, result.blob), bestLine(result.lines));
+  const href = matchURL(placeOf(first, origin.snapshot, result.blob), bestLine(result.lines));
   return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), pathLink(first, href), refLinks(copies, result, origin), hostLinkOf(first, result.lines, origin));
 }
 
@@ -235,7 +221,7 @@ function placeRow(copies, result, origin) {
 function refLinks(locations, { blob, lines }, origin) {
   if (!origin.selectsRefs && !locations.some(({ repo }) => refOf(repo))) return undefined;
   const links = locations.toSorted((a, b) => compareRefs(refOf(a.repo), refOf(b.repo)))
-    .map((location) => h("a", { href: matchURL(placeOf(location, origin, blob), bestLine(lines)) }, refLabel(refOf(location.repo))));
+    .map((location) => h("a", { href: matchURL(placeOf(location, origin.snapshot, blob), bestLine(lines)) }, refLabel(refOf(location.repo))));
   return h("span", { class: "refs" }, ...links);
 }
 

@@ -1,5 +1,5 @@
 // The first page, and the results of a search.
-import { atOrAfter, Refusal, search } from "./api.js";
+import { atOrAfter, Refusal, search, timeoutMS } from "./api.js";
 import { setQuery } from "./controls.js";
 import { button, byId, count, fill, h, milliseconds } from "./dom.js";
 import { exporter } from "./export.js";
@@ -13,8 +13,6 @@ import { fetchTotals, headline } from "./totals.js";
 
 /** @typedef {import("./session.js").Session} Session */
 
-// A person would rather wait a little than be told that shards are missing.
-const timeoutMS = 3000;
 // The most that the API allows.
 const longestTimeoutMS = 10_000;
 
