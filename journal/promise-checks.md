@@ -305,7 +305,7 @@ These set cases aren't in the totals.
 ### New bugs of the fourteenth
 
 - [A rehearsed step hid files from earlier searches.](bugs/rehearsed-step-hid-files-from-earlier-searches.md) In the count whose record was kept, a ref had three of its four files, while its reader's removal was landing.
-  A search would have been excused then, and only the rule for counts was strict enough. The fix has a test that fails without it, but that count was never replayed, so only the clean runs afterwards tie the two together.
+  A search would have been excused then, and only the rule for counts was strict enough. A later test stages that case, and gets the same count without the fix.
 - **Old refs turned public with a new history.** After `git init` in a project's place, `spur push --repo NAME --public` published the private tags of the history that was thrown away. So did `--public` after a history was cleaned. e3eb4b9c mended both.
 - [A hint named a lost repository's refs.](bugs/hint-named-a-lost-repositorys-refs.md)
 - **Deleted text stayed over two minutes** on a shard of 1 MB that got a push every 3 s. Since ebb582b8 it goes within 30 s.

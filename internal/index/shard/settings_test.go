@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -238,6 +239,82 @@ func TestASearchFromBetweenARehearsalAndItsStepFindsEverything(t *testing.T) {
 			w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: repo, Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 			for _, source := range []string{"alpha", "alpha lang:go ref:*"} {
 				w.check(all(view(source, between, between)), member(1))
+			}
+		}
+	}
+}
+
+func (w *world) exactCount(at *wire.View, run scan.Run) (files int) {
+	counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: at, Rate: 1}, 0, run)
+	require.NoError(w.t, err)
+	require.False(w.t, counted.OutOfBudget)
+	for _, shard := range counted.Counts {
+		files += int(shard.Files)
+	}
+	return files
+}
+
+// The checker met this: an exact count had three of a ref's four files, while the removal of its reader was landing.
+// The step merges its few events with those from before it, so one run ends files at two epochs.
+func TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.reserve(1, 2)
+	w.setWord(ref(1), access.Private(1))
+	w.push(ref(1), map[string]string{"old.go": "needle\n"})
+	w.push(ref(1), numbered(smallRun, "other"))
+	w.push(ref(2), numbered(4*tinyRun, "filler"))
+	w.settle(w.shards[0])
+	w.push(ref(1), filesWith("needle", 3, "new"))
+	w.rehearse(access.Private(2), ref(1))
+	w.push(ref(2), map[string]string{"dir/f1.go": deleted})
+	between := w.epoch()
+	p := w.newPush(ref(2), map[string]string{"dir/f2.go": "changed\n", "dir/f3.go": deleted})
+	w.stage(p, p.ops)
+	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: ref(1), Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	require.Equal(t, 4, w.exactCount(view("needle ref:v1", between, between), member(1)))
+}
+
+// Few files and few repositories make steps meet in every order. Each epoch is then counted again, after each later step.
+func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
+	t.Parallel()
+	const steps, epochsBack, files = 12, 5, 6
+	ids, words := []uint32{1, 2, ref(1), ref(2)}, []access.Word{public, access.Public(1, 5000), access.Private(1), access.Private(2)}
+	for _, seed := range []uint64{1, 2, 22} { // The last has a step that ends files at two epochs.
+		w, random := newWorld(t, 1), rand.New(rand.NewPCG(seed, 0))
+		w.reserve(1, 2)
+		for _, id := range ids {
+			w.push(id, numbered(smallRun, "needle"))
+		}
+		w.push(3, numbered(8*tinyRun, "filler"))
+		w.push(ref(3), numbered(8*tinyRun, "filler"))
+		w.settle(w.shards[0])
+		withPush := func(u *wire.Update) *wire.Update {
+			path := fmt.Sprintf("dir/f%d.go", random.IntN(files))
+			p := w.newPush(pick(random, ids...), map[string]string{path: fmt.Sprintln("needle", random.IntN(2*files))})
+			w.stage(p, p.ops)
+			u.Accepted, u.Published = []*wire.Push{p.Push}, []uint64{p.Seq}
+			return u
+		}
+		for range steps {
+			id, word := pick(random, ids...), pick(random, words...)
+			w.rehearse(word, id)
+			for range random.IntN(4) {
+				w.apply(withPush(new(wire.Update)))
+			}
+			if random.IntN(4) == 0 {
+				w.clock.Add(int64(keepRehearsalFor / 2))
+				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
+			}
+			w.apply(withPush(&wire.Update{Access: []*wire.AccessChange{{Repo: id, Word: uint32(word)}}}))
+			for epoch := w.epoch() - epochsBack; epoch <= w.epoch(); epoch++ {
+				for _, run := range []scan.Run{{}, member(1), member(2)} {
+					at, want := view("needle lang:go ref:*", epoch, epoch), 0
+					for _, hit := range w.ask(at).hits(run, true) {
+						want += len(hit.places)
+					}
+					require.Equal(t, want, w.exactCount(at, run), "seed %d, epoch %d of %d", seed, epoch, w.epoch())
+				}
 			}
 		}
 	}
