@@ -17,8 +17,8 @@ A push is priced from its own lines: every file as new and private. `TestTablesG
 
 ## Private code
 
-The room that is left does depend on content: a blob that the shard has already takes about 80 bytes less. With an exact limit, someone could push up to it and then try a guess at a private file.
-So each process lowers its limit by a secret amount of up to 2%, anew for each report. [Once a minute was too seldom](bugs/the-room-for-files-confirmed-a-guess.md). That is 30 MB on a full replica. A refusal gives no figure. It does tell that the cluster is full, as any such limit must.
+The memory that is used does depend on content: a blob that the shard has already takes about 80 bytes less. With an exact limit on that, someone could push up to it and then try a guess at a private file.
+So the limit is on a price, in which only public files share anything. [Blurring alone wasn't enough](bugs/the-room-for-files-confirmed-a-guess.md). A refusal gives no figure. It does tell that the cluster is full, as any limit on a sum must.
 
 ## What remains
 

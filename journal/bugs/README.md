@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)
+- [A ref search's work counted hidden ids and deleted refs](ref-search-counted-hidden-ids.md)
 - [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
 - [A search with `ref:` told whether an owner exists](ref-search-told-of-an-owner.md)
 - [Content that only a tag still had slowed other searches](tags-kept-old-content-in-the-way.md)

@@ -5,7 +5,7 @@ const (
 	// fileBytes is for a private file with new content, apart from its path and its blocks of text.
 	fileBytes = 256
 	// tombstoneBytes is for the record that a file is gone, until a merge drops both.
-	tombstoneBytes = 80
+	tombstoneBytes = 84
 	// textPerTableByte follows from a row of 8 bytes for each block, whose lines have 1 KB or more on average.
 	textPerTableByte = 128
 )

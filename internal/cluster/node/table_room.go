@@ -9,7 +9,7 @@ import (
 
 var (
 	tableBytes = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "spur_shard_table_bytes", Help: "Memory that holds a row for each stored file, and that no cache can give back.",
+		Name: "spur_shard_table_bytes", Help: "The memory that is counted for the stored files' rows. Private copies count in full, so they may take less.",
 	})
 	tableLimit = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "spur_shard_table_limit_bytes", Help: "The spur_shard_table_bytes at which pushes of new files are refused, or 0 if there is no limit.",
@@ -25,8 +25,8 @@ const (
 
 // blurredRoom returns the room that is left under a limit, less a secret amount.
 //
-// Content that a shard has already takes less room, and a pusher can measure the reported room by which pushes are refused. Two measurements
-// around a push would tell whether a guess at a private file is stored. So no two reports share a blur, which would cancel in their difference.
+// A pusher can measure the reported room by which pushes are refused. It owes nothing to what private files hold, but two
+// measurements around another's push would tell how large that was. So no two reports share a blur, which would cancel in their difference.
 func blurredRoom(limit, used uint64) uint64 {
 	for range blurDraws {
 		used += rand.N(limit/blurShare/blurDraws + 1)

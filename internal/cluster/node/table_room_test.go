@@ -7,16 +7,16 @@ import (
 )
 
 // The bound is over 20 standard deviations from the half that luck gets right.
-func TestReportsAroundAPushDoNotTellWhetherItsContentWasStored(t *testing.T) {
-	const limit, used, ifStored, ifNew, trials = 1 << 30, 1 << 29, 120, 200, 10_000
+func TestReportsAroundAPushDoNotTellItsSize(t *testing.T) {
+	const limit, used, ifSmall, ifLarge, trials = 1 << 30, 1 << 29, 120, 200, 10_000
 	right := 0
 	for trial := range trials {
-		growth := []uint64{ifStored, ifNew}[trial%2]
+		growth := []uint64{ifSmall, ifLarge}[trial%2]
 		before, after := blurredRoom(limit, used), blurredRoom(limit, used+growth)
 		require.LessOrEqual(t, before, uint64(limit-used))
 		require.GreaterOrEqual(t, before, uint64(limit-used-limit/blurShare))
-		looksNew := before > after+(ifStored+ifNew)/2
-		if looksNew == (growth == ifNew) {
+		looksLarge := before > after+(ifSmall+ifLarge)/2
+		if looksLarge == (growth == ifLarge) {
 			right++
 		}
 	}

@@ -176,6 +176,7 @@ func parse(data []byte) (*Run, error) {
 	r.summary = r.summaries[0]
 	r.languages = strings.Split(string(r.names), "\n")
 	r.findKinds()
+	r.price = r.addUpPrice()
 	r.fewPaths = r.newFewPaths()
 	r.refs.Store(1)
 	return r, nil

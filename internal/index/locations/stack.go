@@ -105,7 +105,7 @@ func (spans Spans) Class(path []byte, attributes linguist.Attributes) (Class, bo
 	if !ok {
 		return Class{}, false
 	}
-	return Class{e.Language(), e.Flags()}, true
+	return e.class(), true
 }
 
 // classed returns an event of a group that has a key, and more than tombstones.

@@ -86,6 +86,74 @@ func TestTablesGrowByNoMoreThanAPushIsCharged(t *testing.T) {
 	}
 }
 
+// A pusher can measure the tables' bytes by which pushes are refused.
+func TestTablesGrowAlikeWhetherOrNotAGuessIsStored(t *testing.T) {
+	t.Parallel()
+	filesOf := func(s secret) map[string]string {
+		files := s.files()
+		files["long."+s.extension] = strings.Repeat(s.word+"\n", 1000)
+		return files
+	}
+	for how, words := range map[string][]access.Word{
+		"private": {access.Private(8)}, "just turned private": {public, access.Private(8)}, "just deleted": {public, 0},
+	} {
+		for _, own := range []access.Word{public, access.Private(1), access.Private(8)} {
+			bytesBeside := func(hidden secret) (steps []uint64) {
+				w := newWorld(t, 1)
+				measure := func() {
+					steps = append(steps, w.shards[0].Stats().TableBytes)
+					w.settle(w.shards[0])
+					steps = append(steps, w.shards[0].Stats().TableBytes)
+				}
+				w.reserve(1, 8)
+				w.setWord(2, words[0])
+				w.push(2, filesOf(hidden))
+				for _, word := range words[1:] {
+					w.setWord(2, word)
+				}
+				w.setWord(1, own)
+				w.push(1, filesOf(guessed))
+				measure()
+				w.removeAll(secret{repo: 1, word: guessed.word, extension: guessed.extension})
+				measure()
+				w.expire()
+				measure()
+				return steps
+			}
+			require.Equal(t, bytesBeside(unguessed), bytesBeside(guessed), "%s, guessed with the word %d", how, own)
+		}
+	}
+}
+
+func TestTablesAreCountedAtNoLessThanTheyTakeAndPublicCopiesAtLittleMore(t *testing.T) {
+	t.Parallel()
+	const copies, fixedBytes = 10, 1 << 10
+	for _, word := range []access.Word{public, access.Private(1)} {
+		w := newWorld(t, 1)
+		for repo := range uint32(copies) {
+			w.setWord(1+repo, word)
+			w.push(1+repo, numbered(300, "alpha"))
+		}
+		w.settle(w.shards[0])
+		tables, err := os.Stat(fileOf(t, w.checkpoint(w.shards[0]), "*.loc"))
+		require.NoError(t, err)
+		counted := int64(w.shards[0].Stats().TableBytes)
+		require.Greater(t, counted, tables.Size()-fixedBytes)
+		require.Equal(t, word.IsPublic(), counted < tables.Size()*5/4)
+	}
+}
+
+func TestALongTextCountsForItsBlocksThroughMergesAndChangesOfAccess(t *testing.T) {
+	t.Parallel()
+	const textBytes, bytesOfBlocks = 1 << 20, 4 << 10
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"long.txt": strings.Repeat("a line \n", textBytes/8)})
+	w.setWord(1, access.Private(1))
+	w.expire()
+	w.settle(w.shards[0])
+	require.InDelta(t, bytesOfBlocks, w.open(w.checkpoint(w.shards[0])).Stats().TableBytes, bytesOfBlocks/10)
+}
+
 func TestABadLongPathIsDamage(t *testing.T) {
 	t.Parallel()
 	uses := map[string]func(w *world) error{

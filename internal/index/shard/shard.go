@@ -47,7 +47,7 @@ type Position struct {
 type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
 	Segments, Runs                  int
-	// TableBytes is the memory that grows with its files, and that no cache can give back. It leaves out the locations of staged pushes.
+	// TableBytes stands for the memory that grows with its files, and that no cache can give back: see locations.Run.Price. It leaves out staged pushes.
 	TableBytes uint64
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Until it
 	// is zero, the replica answers no search.

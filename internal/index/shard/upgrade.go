@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
@@ -40,14 +40,20 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	defer func() { file.free() }()
 	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
-		if !old.MayClassifyOtherwise(e) && !s.current.mayLackFlag(e.Blob) {
+		index, doc, isStored := s.current.Find(e.Blob)
+		if !isStored {
+			return // A blob with no content keeps its class, and is damage to the search that meets it.
+		}
+		info := s.current.contents[index].Info(doc)
+		e.Class.Size = sizeClassOf(info)
+		if !old.MayClassifyOtherwise(e) && !mayLackFlag(info) {
 			return
 		}
 		if file.v == nil || file.id != e.Blob {
 			file.free()
 			file = newClassifier(s.current, e.Blob)
 		}
-		file.classifyByText(e) // A blob with no content keeps its class, and is damage to the search that meets it.
+		file.classifyByText(e)
 	})
 	if err != nil {
 		return err
@@ -69,11 +75,6 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 
 // mayLackFlag reports whether earlier releases may have missed a property of a blob. They took an oversized
 // file for an empty one, if it had been moved by its id, and didn't know pointers to Git LFS.
-func (v *version) mayLackFlag(id blob.ID) bool {
-	index, doc, ok := v.Find(id)
-	if !ok {
-		return false
-	}
-	info := v.contents[index].Info(doc)
+func mayLackFlag(info segment.Info) bool {
 	return isStandIn(info) || linguist.MayBeLFSPointer(int(info.RawSize))
 }

@@ -183,7 +183,6 @@ func newVersion(contents []content, runs []run) *version {
 	}
 	for _, c := range contents {
 		v.stats.Blobs += uint64(c.Len())
-		v.stats.TableBytes += c.TableBytes()
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if !c.onDisk {
 			v.unwritten += c.Size()
@@ -194,7 +193,7 @@ func newVersion(contents []content, runs []run) *version {
 		}
 	}
 	for _, r := range runs {
-		v.stats.TableBytes += r.TableBytes()
+		v.stats.TableBytes += r.Price()
 	}
 	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v
