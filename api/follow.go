@@ -1,5 +1,15 @@
 package api
 
+// The limits of following code.
+const (
+	// MaxSourceBytes is the largest text that has an outline, or in which a name can be followed. MaxSymbols is the longest outline.
+	MaxSourceBytes, MaxSymbols = 8 << 20, 50_000
+	// MaxDefinitions is the most that a DefinitionList holds. Nobody chooses among more.
+	MaxDefinitions = 20
+	// DefaultClickMS is the default of Click.TimeoutMS. A click may take several searches, one after another.
+	DefaultClickMS = 5000
+)
+
 // Outline is the answer of GET /api/v1/outline: what one file defines, at its repository's commit at Snapshot.
 type Outline struct {
 	// Symbols is in the file's order. It is empty for a language that has no symbol: search.
@@ -21,8 +31,22 @@ type Symbol struct {
 	EndLine int `json:"end_line"`
 }
 
-// MaxDefinitions is the most that a DefinitionList holds. Nobody chooses among more.
-const MaxDefinitions = 20
+// Click is the place in a file's text that GET /api/v1/definitions asks about.
+type Click struct {
+	// Line counts from 1, and Offset counts that line's bytes from 0.
+	Line, Offset int
+	// Name, such as Main or cli.Main, stands in for Offset: the place is where the line's code first has it. With no Line, it is the file's first.
+	Name      string
+	TimeoutMS int
+}
+
+// Normalize fills in the default, and returns an *Error if a number is out of range.
+func (c *Click) Normalize() error {
+	if c.Line < 0 || c.Offset < 0 || c.Name == "" && c.Line == 0 || c.Name != "" && c.Offset != 0 {
+		return Errorf(CodeInvalidRequest, "Give line, from 1, and either name, or offset, which counts that line's bytes from 0.", "that is not a place in a file")
+	}
+	return normalize("timeout_ms", &c.TimeoutMS, DefaultClickMS, MaxTimeoutMS, "Leave it out for the default.")
+}
 
 // DefinitionList is the answer of GET /api/v1/definitions: where the name at one place in a file may be defined.
 type DefinitionList struct {

@@ -121,6 +121,46 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/outline:
+    get:
+      operationId: getOutline
+      summary: What a file defines
+      description: A file of over 8 MiB or 50,000 definitions gets 413.
+      parameters:
+        - $ref: "#/components/parameters/repo"
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/path_base64"
+        - $ref: "#/components/parameters/snapshot"
+        - {name: or_latest, in: query, description: As for a file., schema: {type: boolean}}
+        - {name: blob, in: query, description: As for a file., schema: {$ref: "#/components/schemas/BlobID"}}
+      responses:
+        "200":
+          description: The definitions, in the file's order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outline"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/definitions:
+    get:
+      operationId: getDefinitions
+      summary: Where the name at a place in a file is defined
+      description: A file of over 8 MiB gets 413.
+      parameters:
+        - $ref: "#/components/parameters/repo"
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/path_base64"
+        - $ref: "#/components/parameters/snapshot"
+        - {name: or_latest, in: query, description: As for a file., schema: {type: boolean}}
+        - {name: blob, in: query, description: As for a file., schema: {$ref: "#/components/schemas/BlobID"}}
+        - {name: line, in: query, description: Needed unless name is given., schema: {type: integer, minimum: 1}}
+        - {name: offset, in: query, description: A byte of that line., schema: {type: integer, minimum: 0}}
+        - {name: name, in: query, description: "In place of offset: the first such name, as Main or cli.Main, in that line or else in the file.", schema: {type: string}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 5000}}
+      responses:
+        "200":
+          description: The definitions, the likeliest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DefinitionList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/push:
     post:
       operationId: push
@@ -860,6 +900,48 @@ components:
         by: {$ref: "#/components/schemas/By"}
         limit: {$ref: "#/components/schemas/GroupLimit"}
         timeout_ms: {$ref: "#/components/schemas/Timeout"}
+    Outline:
+      type: object
+      required: [symbols, language, commit, snapshot]
+      properties:
+        symbols: {type: array, items: {$ref: "#/components/schemas/Symbol"}}
+        language: {type: string}
+        commit: {type: string}
+        snapshot: {type: string}
+    Symbol:
+      type: object
+      required: [name, kind, parent, line, end_line]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [function, type, macro, constant, variable, alias, property]}
+        parent: {type: string, description: "Its receiver, or the definition around it, or empty."}
+        line: {type: integer}
+        end_line: {type: integer}
+    DefinitionList:
+      type: object
+      required: [name, definitions, sure, partial, partial_reasons, snapshot, shards, lag, stats]
+      properties:
+        name: {type: string, description: Empty if no name is at that place.}
+        definitions: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Definition"}}
+        sure: {type: boolean, description: Scopes and imports lead to one definition. Otherwise offer the choice.}
+        partial: {type: boolean}
+        partial_reasons: {$ref: "#/components/schemas/Reasons"}
+        snapshot: {type: string}
+        shards: {$ref: "#/components/schemas/Shards"}
+        lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
+        stats: {$ref: "#/components/schemas/Stats"}
+    Definition:
+      type: object
+      required: [repo, commit, path, line, text]
+      properties:
+        repo: {type: string}
+        ref: {type: string}
+        commit: {type: string}
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+        line: {type: integer}
+        text: {type: string}
     CountResponse:
       type: object
       required: [files, exact, groups, partial, partial_reasons, snapshot, shards, lag, stats]

@@ -14,10 +14,11 @@ func (c *Client) Outline(ctx context.Context, repo, path, snapshot string) (*api
 }
 
 // Definitions finds the definitions of the name at a place in the text that File gives.
-// Lines count from 1, and offset counts the line's bytes from 0.
-func (c *Client) Definitions(ctx context.Context, repo, path, snapshot string, line, offset int) (*api.DefinitionList, error) {
+func (c *Client) Definitions(ctx context.Context, repo, path, snapshot string, click api.Click) (*api.DefinitionList, error) {
 	query := locate(repo, path, snapshot)
-	query.Set("line", strconv.Itoa(line))
-	query.Set("offset", strconv.Itoa(offset))
+	query.Set("line", strconv.Itoa(click.Line))
+	query.Set("offset", strconv.Itoa(click.Offset))
+	query.Set("name", click.Name)
+	query.Set("timeout_ms", strconv.Itoa(click.TimeoutMS))
 	return call[api.DefinitionList](ctx, c, request{method: http.MethodGet, path: "definitions", query: query}, nil)
 }

@@ -40,6 +40,8 @@ var actions = map[string]action{
 	"POST /api/v1/count":             {"count", true},
 	"GET /api/v1/file":               {"read_file", true},
 	"GET /api/v1/tree":               {"list_folder", true},
+	"GET /api/v1/outline":            {"outline", true},
+	"GET /api/v1/definitions":        {"definitions", true},
 	"GET /api/v1/readable":           {"list_repos", true},
 	"GET /api/v1/refs":               {"list_refs", true},
 	"POST /api/v1/session":           {"sign_in", true},

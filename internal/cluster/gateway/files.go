@@ -35,6 +35,8 @@ type view struct {
 	*wire.GetRepoResponse
 	tree tree.Tree
 	path string
+	// file is set once findFile has found it.
+	file tree.Entry
 }
 
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
@@ -70,7 +72,7 @@ func (s *Server) openView(c *call) (*view, error) {
 	if found.Damaged {
 		return nil, api.Errorf(api.CodeUnavailable, "Read it on the code host. A full push brings it back.", "%s is damaged: it has lost data, and is withheld", found.Repo.Name)
 	}
-	return &view{found, s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path}, nil
+	return &view{GetRepoResponse: found, tree: s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path: path}, nil
 }
 
 func (v *view) lacks(what string) error {
@@ -133,8 +135,12 @@ func (s *Server) file(c *call) error {
 		return err
 	}
 	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
+	return v.explainMissingShard(err)
+}
+
+func (v *view) explainMissingShard(err error) error {
 	if errors.Is(err, searcher.ErrShardMissing) {
-		err = api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
+		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
 	}
 	return err
 }
@@ -196,5 +202,6 @@ func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
 	case entry.Oversized:
 		return blob.ID{}, v.errOversized()
 	}
+	v.file = entry
 	return entry.Blob, nil
 }

@@ -60,6 +60,8 @@ type Searcher interface {
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
 	Export(context.Context, *wire.Credentials, *api.ExportRequest, searcher.ExportOutput) (*api.ExportDone, error)
 	ReadText(ctx context.Context, who *wire.Credentials, text searcher.Text, each func(*wire.Found) error) error
+	Outline(context.Context, *wire.Credentials, searcher.SourceFile) (*api.Outline, error)
+	Definitions(context.Context, *wire.Credentials, searcher.SourceFile, api.Click) (*api.DefinitionList, error)
 }
 
 // Config is what a Server works with.
@@ -163,6 +165,8 @@ var routes = []route{
 	{"POST /api/v1/count", readers, inSteps, (*Server).count},
 	{"GET /api/v1/file", readers, inSteps, (*Server).file},
 	{"GET /api/v1/tree", readers, inSteps, (*Server).folder},
+	{"GET /api/v1/outline", readers, inSteps, (*Server).outline},
+	{"GET /api/v1/definitions", readers, inSteps, (*Server).definitions},
 
 	{"POST /api/v1/push", pushers, streamed, (*Server).push},
 	{"POST /api/v1/blobs/missing", pushers, brief, (*Server).missingBlobs},

@@ -65,6 +65,7 @@ type Searcher struct {
 	slowLog *rate.Limiter
 	// ahead limits the calls of BeginAhead.
 	ahead *rate.Limiter
+	rooms sourceRooms
 }
 
 // New returns a Searcher.
@@ -76,6 +77,7 @@ func New(config Config) *Searcher {
 		Config:  config,
 		slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
 		ahead:   rate.NewLimiter(aheadPerSecond, aheadBurst),
+		rooms:   newSourceRooms(),
 	}
 }
 

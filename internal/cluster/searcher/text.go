@@ -34,7 +34,12 @@ type Text struct {
 // ReadText calls each with one piece of the text after another, and at least once. The last piece has More unset.
 // The caller has checked that who may read it.
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
-	d := s.newDriver(ctx, textTimeout)
+	return s.readText(ctx, who, text, textTimeout, each)
+}
+
+// readText is ReadText with a time for each piece.
+func (s *Searcher) readText(ctx context.Context, who *wire.Credentials, text Text, timeout time.Duration, each func(*wire.Found) error) error {
+	d := s.newDriver(ctx, timeout)
 	defer d.leave()
 	if err := d.enter(who, admit.Need{Work: cost.Request, Memory: 2 * pieceBytes}); err != nil {
 		return err
@@ -74,7 +79,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 			return err
 		}
 		size, background = pieceBytes, true
-		d.renew(textTimeout)
+		d.renew(timeout)
 		if err := d.reserve(admit.Need{Work: pieceBytes * (cost.TextByte + sentByteWork), Background: true}); err != nil {
 			return err
 		}

@@ -65,6 +65,9 @@ func (f *File) Classify(path string) Class {
 	}
 }
 
+// IsTest reports whether a path is that of a test.
+func IsTest(path string) bool { return testPaths().MatchPath([]byte(path)) }
+
 // lazily compiles a regex over a whole text on first use, as most processes classify nothing.
 func lazily(source func() string) func() *match.Matcher {
 	return sync.OnceValue(func() *match.Matcher {

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+)
+
+func (s *Server) outline(c *call) error {
+	v, _, err := s.locateText(c)
+	if err != nil {
+		return err
+	}
+	outline, err := s.cfg.Searcher.Outline(c.r.Context(), c.who.Credentials(), v.sourceFile())
+	if err != nil {
+		return v.explainMissingShard(err)
+	}
+	if c.outer != nil && outlineBytes(outline) > 2*toolPageBytes { // A tool call holds all of it, as it does a folder's list.
+		return api.Errorf(api.CodeTooLarge, "Search it with symbol: and path:.", "%.200q has too many definitions to list", v.path)
+	}
+	c.trail.found(len(outline.Symbols))
+	return c.answer(outline)
+}
+
+// outlineBytes is about the size of an outline's JSON.
+func outlineBytes(outline *api.Outline) (size int) {
+	const fields = len(`{"name":"","kind":"function","parent":"","line":1000,"end_line":1000},`)
+	for _, symbol := range outline.Symbols {
+		size += fields + len(symbol.Name) + len(symbol.Parent)
+	}
+	return size
+}
+
+func (s *Server) definitions(c *call) error {
+	v, _, err := s.locateText(c)
+	if err != nil {
+		return err
+	}
+	p := c.params()
+	click := api.Click{Line: p.number("line"), Offset: p.number("offset"), Name: p.Get("name"), TimeoutMS: p.number("timeout_ms")}
+	if err := cmp.Or(p.err, click.Normalize()); err != nil {
+		return err
+	}
+	list, err := s.cfg.Searcher.Definitions(c.r.Context(), c.who.Credentials(), v.sourceFile(), click)
+	if err != nil {
+		return v.explainMissingShard(err)
+	}
+	c.trail.Query = list.Name
+	c.trail.found(len(list.Definitions))
+	s.metrics.partial(list.PartialReasons)
+	list.Stats.TookMS = milliseconds(time.Since(c.began))
+	return c.answer(list)
+}
+
+func (v *view) sourceFile() searcher.SourceFile {
+	return searcher.SourceFile{
+		Point: v.Point(), Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Path: v.path, Blob: v.file.Blob, Attributes: v.file.Attributes,
+	}
+}

@@ -1,0 +1,179 @@
+package follow
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+// commonRules serve every language but Go and Python. Types and functions are those of the file's outline. Variables,
+// parameters and fields are found by the few shapes that these languages share, in common_variables.go.
+type commonRules struct {
+	// imports declares a file's imports.
+	imports func(*source)
+	// declarers are the keywords before a variable's name, such as let.
+	declarers words
+	// typesComeFirst says that a variable is declared as "Cart cart", and assignmentsDeclare that its first assignment does it.
+	typesComeFirst, assignmentsDeclare bool
+	// shadows says that a variable may be declared again in the same block, and is then another.
+	shadows bool
+	// modulesAreFiles says that an import which begins with a dot is a path.
+	modulesAreFiles bool
+}
+
+func (c *commonRules) declare(s *source) {
+	c.imports(s)
+	imports := len(s.declarations)
+	c.declareOutline(s)
+	c.declareVariables(s, s.declarations[imports:])
+}
+
+// declareOutline declares the definitions that symbol: knows, in the file's order.
+func (c *commonRules) declareOutline(s *source) {
+	lines := lineOfEach(s)
+	var open []*declaration
+	name := 0
+	for _, symbol := range symbols.Outline(symbols.GrammarOf(s.Language), s.text) {
+		for name < len(s.list) && (int(s.at(name).start) < symbol.Start || !s.isAny(name, word, embedded)) {
+			name++
+		}
+		if int(s.at(name).start) != symbol.Start || name == len(s.list) {
+			continue
+		}
+		s.list[name].kind = word // A macro's name is within its directive.
+		for len(open) > 0 && open[len(open)-1].end <= name {
+			open = open[:len(open)-1]
+		}
+		d := s.declare(name, roleOf(symbol.Kind), s.everywhere())
+		d.body, d.end = name+1, sort.Search(len(lines), func(i int) bool { return int(lines[i]) > symbol.EndLine })
+		var outer *declaration
+		if len(open) > 0 {
+			outer = open[len(open)-1]
+		}
+		setOwner(s, d, outer, symbol.Parent)
+		c.readHeader(s, d)
+		open = append(open, d)
+	}
+}
+
+// lineOfEach returns the line on which each token ends.
+func lineOfEach(s *source) []int32 {
+	lines := make([]int32, len(s.list))
+	line, offset := int32(1), int32(0)
+	for i, t := range s.list {
+		end := max(offset, t.end)
+		line += int32(bytes.Count(s.text[offset:end], []byte("\n")))
+		lines[i], offset = line, end
+	}
+	return lines
+}
+
+func roleOf(kind symbols.Kind) role {
+	switch kind {
+	case symbols.Type, symbols.Alias:
+		return class
+	case symbols.Constant, symbols.Variable:
+		return variable
+	}
+	return function
+}
+
+// setOwner says whose member a definition is and where it is seen, given the one around it and its parent in the outline.
+func setOwner(s *source, d, outer *declaration, parent string) {
+	switch {
+	case parent == "":
+	case outer == nil || !s.is(outer.name, parent):
+		d.owner, d.visibility = parent, visibility{}
+	case outer.role == function:
+		d.visibility = visibility{outer.body, outer.body, outer.end}
+	default:
+		d.owner, d.parent, d.visibility = parent, outer.name, visibility{}
+		if isConstructor := s.is(d.name, parent); s.impliesSelf && !isConstructor {
+			d.visibility = visibility{outer.body, outer.body, outer.end}
+		}
+	}
+}
+
+// readHeader finds a type's bases, a function's result, or a variable's type and value.
+func (c *commonRules) readHeader(s *source, d *declaration) {
+	after := d.name + 1
+	if s.kind(after) == '<' && s.touches(d.name) {
+		after = max(after, s.otherAngle(after)+1)
+	}
+	switch {
+	case d.role == class && s.kind(after) == '=':
+		d.typed = after + 1
+	case d.role == class && c.typesComeFirst && s.kind(d.name-1) == '}': // typedef struct { … } Cart;
+		d.body = s.partner(d.name - 1)
+		if s.isName(d.body - 1) {
+			d.typed, d.body = d.body-1, d.name+1 // The members are those of the struct with that name.
+		}
+	case d.role == class && c.typesComeFirst && s.kind(after) == ';': // typedef struct cart Cart;
+		d.typed = typeBefore(s, d.name)
+	case d.role == class:
+		readBases(s, d, after)
+	case d.role == function && s.kind(after) == '(' && !c.typesComeFirst:
+		if sign := s.next(after); s.isAny(sign, ':', arrow) {
+			d.typed = sign + 1
+		}
+	default:
+		c.describe(s, d)
+	}
+}
+
+// readBases takes each name in a type's header for a base, and those of the mixins that begin its body.
+func readBases(s *source, d *declaration, from int) {
+	i := from
+	for ; i < d.end && !s.isAny(i, '{', ';', nothing) && !s.closes(i); i = s.next(i) {
+		switch {
+		case s.beginsStatement(i) && !s.is(i, "extends", "implements", "with", ":", "include", "extend"):
+			d.body = i
+			return
+		case s.kind(i) == '<' && s.touches(i-1):
+			i = max(i, s.otherAngle(i))
+		case s.kind(i) == word && !s.isMember(i+1) && (s.isMember(i) || s.isName(i) && !s.builtins[string(s.bytes(i))]):
+			d.bases = append(d.bases, i)
+		}
+	}
+	d.body = i
+}
+
+// transparent are the generic types whose members, as they are used, are mostly those of their first argument.
+var transparent = wordsOf("Option Result Box Rc Arc RefCell Mutex Promise Readonly Partial unique_ptr shared_ptr")
+
+func (*commonRules) typeAt(s *source, at, _ int) (name, containers int) {
+	for {
+		at = s.until(at, func(i int) bool {
+			return !s.isAny(i, '&', '*', '?', '\'') && s.kind(i-1) != '\'' && !s.is(i, "mut", "dyn", "impl", "const", "readonly", "inout")
+		})
+		if s.kind(at) != word {
+			return none, 0
+		}
+		name = s.lastPart(at)
+		if s.kind(name+1) != '<' || !transparent[string(s.bytes(name))] {
+			return name, count(s.kind(name+1) == '[' && s.kind(name+2) == ']')
+		}
+		at = name + 2
+	}
+}
+
+func (*commonRules) endOfValue(s *source, at int) int {
+	return s.until(at, func(i int) bool {
+		return s.isAny(i, ',', ';') || i > at && (s.beginsStatement(i) || s.kind(i) == '{' || s.is(i, "else", "do"))
+	}) - 1
+}
+
+func (*commonRules) valueOf(*resolver, *source, int) (value, bool) { return value{}, false }
+
+// key resolves Ruby's @name.
+func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
+	if !c.assignmentsDeclare || !isInstanceVariable(s, at) {
+		return nil, false
+	}
+	return r.member(r.self(s, at), s.spelling(at)), true
+}
+
+func isInstanceVariable(s *source, name int) bool {
+	return bytes.HasSuffix(s.text[:s.at(name).start], []byte("@"))
+}

@@ -1,0 +1,319 @@
+package follow
+
+// variableReader goes once through a file's tokens, and declares what the outline lacks.
+type variableReader struct {
+	*source
+	common *commonRules
+	// open holds the types and functions of the outline that are around the current token.
+	open []*declaration
+	// declared marks the tokens that have a declaration.
+	declared []bool
+}
+
+func (c *commonRules) declareVariables(s *source, outline []*declaration) {
+	v := variableReader{source: s, common: c, declared: make([]bool, len(s.list))}
+	for _, d := range s.declarations {
+		v.declared[d.name] = true
+	}
+	for i := range s.list {
+		for len(v.open) > 0 && v.innermost().end <= i {
+			v.open = v.open[:len(v.open)-1]
+		}
+		for len(outline) > 0 && min(outline[0].name, outline[0].body) <= i {
+			if outline[0].role != variable {
+				v.open = append(v.open, outline[0])
+			}
+			outline = outline[1:]
+		}
+		v.read(i)
+	}
+}
+
+func (v *variableReader) innermost() *declaration {
+	if len(v.open) == 0 {
+		return nil
+	}
+	return v.open[len(v.open)-1]
+}
+
+func (v *variableReader) read(i int) {
+	c := v.common
+	switch {
+	case v.kind(i) == '(':
+		v.readParameters(i)
+	case v.kind(i) == '|' && (v.isAny(i-1, '(', ',', '{', '=') || v.is(i-1, "do", "move")): // a closure of Rust or Ruby
+		end := v.until(i+1, func(j int) bool { return v.kind(j) == '|' || v.startsLine(j) })
+		v.declarePattern(i+1, end, visibility{i, i, v.blockAt(i).to})
+	case v.kind(i) != word:
+	case v.isMember(i) || c.assignmentsDeclare && isInstanceVariable(v.source, i):
+		v.readOwnMember(i)
+	case c.declarers[string(v.bytes(i))]:
+		v.readDeclarer(i)
+	case v.is(i, "for") && !c.typesComeFirst:
+		v.readLoop(i)
+	case !v.isName(i):
+	case v.kind(i+1) == arrow && v.isAny(i-1, '(', ',', '=', '{') && !c.assignmentsDeclare && !looksLikeType(v.spelling(i)): // a => b
+		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
+	case c.typesComeFirst && v.followsType(i) && (v.isAny(i+1, '=', ';', ',', ')', ':', '[', '{') || v.is(i+1, "in")):
+		v.readTypedList(i)
+	case c.assignmentsDeclare:
+		v.readAssignment(i)
+	case !c.typesComeFirst && v.isInClassBody(i) && v.isAny(i+1, ':', '=', '?', '!') && (v.startsLine(i) || v.isAny(i-1, word, ')', '{', ',', ';')):
+		v.declareVariable(i, visibility{})
+	}
+}
+
+// isInClassBody reports whether a token is directly in a type's braces, or in the parentheses of its header.
+func (v *variableReader) isInClassBody(i int) bool {
+	d := v.innermost()
+	return d != nil && d.role == class && v.around(i) >= min(d.name, d.body) && v.around(v.around(i)) == v.around(d.name)
+}
+
+// declareVariable declares a name once. Directly in a type it is a field.
+func (v *variableReader) declareVariable(name int, where visibility) *declaration {
+	if !v.isName(name) || v.declared[name] || v.selves[string(v.bytes(name))] {
+		return &declaration{}
+	}
+	v.declared[name] = true
+	var d *declaration
+	switch owner := v.innermostClass(); {
+	case v.isInClassBody(name):
+		d = v.declareMember(name, variable, owner)
+		if v.impliesSelf {
+			d.visibility = visibility{owner.name, owner.name, owner.end}
+		}
+	case owner != nil && (v.is(name-1, "private", "public", "protected", "readonly") || v.is(name-2, "private", "public", "protected", "readonly")):
+		d = v.declareMember(name, variable, owner) // a constructor's parameter that is a field too
+		d.visibility, d.isAlsoLocal = where, true
+	default:
+		d = v.declare(name, variable, where)
+	}
+	v.common.describe(v.source, d)
+	return d
+}
+
+func (v *variableReader) innermostClass() *declaration {
+	const furthest = 4 // A method may have functions within it.
+	for i := len(v.open) - 1; i >= max(0, len(v.open)-furthest); i-- {
+		if v.open[i].role == class {
+			return v.open[i]
+		}
+	}
+	return nil
+}
+
+// describe finds a variable's type and its value.
+func (c *commonRules) describe(s *source, d *declaration) {
+	sign := d.name + 1 + count(s.isAny(d.name+1, '?', '!'))
+	switch {
+	case s.kind(sign) == '=':
+		d.value = sign + 1
+	case s.kind(sign) == ':' && !c.typesComeFirst && !c.assignmentsDeclare:
+		d.typed = sign + 1
+	case s.is(sign, "of", "in") && !c.typesComeFirst:
+		d.value, d.iterates = sign+1, true
+	}
+	if isPHP := s.text[s.at(d.name).start] == '$' && c.assignmentsDeclare; isPHP || c.typesComeFirst {
+		d.typed = typeBefore(s, d.name)
+	}
+}
+
+// typeBefore returns the last name of the type in "Cart<T>[] *name", or none.
+func typeBefore(s *source, name int) int {
+	i := name - 1
+	for name-i < longestAngles && (s.isAny(i, '*', '&', '?', '.') || s.is(i, "const") || s.kind(i) == ']' && s.kind(i-1) == '[') {
+		i -= 1 + count(s.kind(i) == ']')
+	}
+	if s.kind(i) == '>' {
+		i = s.otherAngle(i) - 1
+	}
+	if !s.isName(i) && !s.isMember(i) || s.is(i, "new", "delete") {
+		return none
+	}
+	return i
+}
+
+// followsType tells "Cart *cart" from the product "a * b", by the spaces around the sign and by what comes before.
+func (v *variableReader) followsType(name int) bool {
+	last := typeBefore(v.source, name)
+	if last == none {
+		return false
+	}
+	if !v.isAny(name-1, '*', '&', '?') {
+		return true
+	}
+	sign := name - 1
+	for v.isAny(sign-1, '*', '&') {
+		sign--
+	}
+	return v.touches(sign-1) != v.touches(name-1) || v.isAny(last-1, ';', '{', '}')
+}
+
+// readTypedList reads "int a = 1, *b;" from its first name.
+func (v *variableReader) readTypedList(first int) {
+	where := v.blockAt(first)
+	typed := v.declareVariable(first, where).typed
+	if v.kind(v.around(first)) == '(' {
+		return
+	}
+	for i := range v.onward(first) {
+		if v.isAny(i, ';', '{', '<') {
+			return
+		}
+		if v.kind(i) == ',' {
+			v.declareVariable(i+1+count(v.kind(i+1) == '*'), where).typed = typed
+		}
+	}
+}
+
+// blockAt returns where a variable is seen that is declared at a token. One in parentheses is seen in the body after them.
+func (v *variableReader) blockAt(i int) visibility {
+	around := v.around(i)
+	switch d := v.innermost(); {
+	case d != nil && around < d.name:
+		return visibility{d.body, i, d.end}
+	case around == none:
+		return v.everywhere()
+	case v.kind(around) == '(':
+		return visibility{around, i, v.endOfBody(v.next(around))}
+	}
+	return visibility{around, i, v.partner(around)}
+}
+
+// endOfBody returns the end of the first braces from a token on, or of the statement if it has none.
+func (v *variableReader) endOfBody(from int) int {
+	return v.next(v.until(from, func(i int) bool {
+		return v.isAny(i, '{', ';') || !v.common.typesComeFirst && i > from && v.beginsStatement(i)
+	}))
+}
+
+// readDeclarer reads "let a", "let mut a", "let {a, b: c}" and "let Some(a)".
+func (v *variableReader) readDeclarer(keyword int) {
+	where := v.blockAt(keyword)
+	end := v.until(keyword+1, func(i int) bool {
+		return v.isAny(i, '=', ':', ';') || v.is(i, "of", "in", "by") || i > keyword+1 && (v.beginsStatement(i) || v.kind(i) == '{' && !v.common.shadows)
+	})
+	switch {
+	case v.is(keyword-1, "if", "while"):
+		body := v.until(end, func(i int) bool { return v.kind(i) == '{' })
+		where = visibility{body, body, v.next(body)}
+	case v.common.shadows:
+		where.scope, where.from = keyword, v.until(end, func(i int) bool { return v.kind(i) == ';' })
+	case v.common.modulesAreFiles: // In JavaScript, a function may use what its block declares further down.
+		where.from = max(0, where.scope)
+	}
+	v.declarePattern(keyword+1, end, where)
+}
+
+// readLoop reads "for a in b" and "for (a in b)".
+func (v *variableReader) readLoop(keyword int) {
+	for _, first := range []int{keyword + 1, keyword + 2} {
+		in := v.until(first, func(i int) bool { return v.is(i, "in", "{", ";") || v.startsLine(i) })
+		if v.is(in, "in") {
+			where := visibility{keyword, keyword, v.endOfBody(keyword + 1)}
+			if v.common.assignmentsDeclare {
+				where.to = v.blockAt(keyword).to
+			}
+			v.declarePattern(first, in, where)
+			return
+		}
+	}
+}
+
+// longestPattern is the tokens that are read of a pattern, so that nested ones don't take quadratic time.
+const longestPattern = 128
+
+// declarePattern declares the names between two tokens, but not keys, types and default values.
+func (v *variableReader) declarePattern(first, end int, where visibility) {
+	for i := first; i < min(end, first+longestPattern); i++ {
+		isNested := v.around(i) >= first
+		isKey := isNested && v.kind(i+1) == ':'
+		isTypeOrValue := v.kind(i-1) == '=' && i > first || v.isMember(i+1) || i+1 < end && v.opens(i+1)
+		if v.kind(i) == ':' && !isNested {
+			i = v.until(i, func(j int) bool { return j >= end || v.kind(j) == ',' })
+		} else if v.kind(i) == word && !isKey && !isTypeOrValue {
+			v.declareVariable(i, where)
+		}
+	}
+}
+
+// readParameters declares what is in parentheses, if they are a function's, a closure's or those of a catch.
+func (v *variableReader) readParameters(opener int) {
+	if !v.holdsParameters(opener) {
+		return
+	}
+	where := visibility{opener, opener, v.endOfBody(v.next(opener))}
+	if d := v.innermost(); d != nil && d.name == v.nameBefore(opener) {
+		where.to = d.end
+	}
+	for first := opener + 1; first < v.partner(opener); first = v.endOfParameter(first) + 1 {
+		end := v.until(first, func(i int) bool { return v.isAny(i, ',', ':', '=', '<') })
+		last := end - 1 - count(v.kind(end-1) == '?')
+		switch {
+		case v.common.typesComeFirst && last > first: // Its type declares it.
+		case v.closes(last):
+			v.declarePattern(first, end, where)
+		default:
+			v.declareVariable(last, where)
+		}
+	}
+}
+
+// endOfParameter returns the next comma that isn't among a type's arguments.
+func (v *variableReader) endOfParameter(first int) int {
+	angle := none
+	return v.until(first, func(i int) bool {
+		if v.kind(i) == '<' && i > angle {
+			angle = v.otherAngle(i)
+		}
+		return v.kind(i) == ',' && i > angle
+	})
+}
+
+// nameBefore returns the f of "f(" and "f<T>(".
+func (v *variableReader) nameBefore(opener int) int {
+	if v.kind(opener-1) == '>' {
+		return v.otherAngle(opener-1) - 1
+	}
+	return opener - 1
+}
+
+func (v *variableReader) holdsParameters(opener int) bool {
+	name, after := v.nameBefore(opener), v.partner(opener)+1
+	switch d := v.innermost(); {
+	case v.kind(after) == arrow && (v.common.shadows || !v.followsOperand(opener)): // a closure, or an arm of a match
+		return true
+	case v.common.typesComeFirst:
+		return false
+	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "catch", "init", "constructor"), v.is(name-1, "function"):
+		return true
+	}
+	// A method of an object, or a closure that names its result.
+	return v.common.modulesAreFiles && (v.kind(after) == '{' && v.isName(name) || v.kind(after) == ':' && v.touches(after-1) && !v.isMember(name))
+}
+
+// readAssignment declares a variable wherever it is given a value. The first of those is its definition.
+func (v *variableReader) readAssignment(name int) {
+	isField := v.isInClassBody(name) && v.text[v.at(name).start] == '$'
+	isOfLoop := v.is(name-1, "as") || v.kind(name-1) == arrow && v.is(name-3, "as", "rescue")
+	if v.kind(name+1) != '=' && !isField && !isOfLoop && !v.is(name-1, "local") {
+		return
+	}
+	where := v.everywhere()
+	if d := v.innermost(); d != nil {
+		where = visibility{d.name + 1, d.name, d.end}
+	}
+	v.declareVariable(name, where).isAlsoUse = !isField
+}
+
+// readOwnMember reads "this.name = value" and "@name = value".
+func (v *variableReader) readOwnMember(name int) {
+	owner := v.innermostClass()
+	if owner == nil || v.declared[name] || v.kind(name+1) != '=' || v.isMember(name) && !v.selves[string(v.bytes(name-1))] {
+		return
+	}
+	if fieldsNeedNoDeclaration := v.common.modulesAreFiles || !v.isMember(name); fieldsNeedNoDeclaration {
+		d := v.declareMember(name, variable, owner)
+		d.value, d.isAlsoUse = name+2, true
+	}
+}

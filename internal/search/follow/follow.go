@@ -1,0 +1,110 @@
+// Package follow finds the definitions of the name at a place in a file, with no compiler and no set-up.
+//
+// It works in two steps. First it resolves the name as a reader would (resolve.go): through the file's scopes, its imports and
+// its package, and for a member through the type that its qualifier was declared with or made from. If that leads nowhere,
+// it guesses (guess.go): it ranks the definitions of that name by the qualifier, and by how near they are.
+//
+// A file is a list of tokens (tokens.go) and of the declarations among them (source.go). language.go has a row for each language.
+//
+// The package is pure. It sees other files only through a Code, and its answer is a function of what that returns.
+package follow
+
+import (
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+// Code is all that one caller can read, at one snapshot. A call that fails gives nothing, and the Code keeps the reason.
+type Code interface {
+	// Search returns the first files that match, and whether there are more.
+	Search(Query) (hits []Hit, more bool)
+	// Read returns a file's decoded text, or nil.
+	Read(File) []byte
+	// Work calls do, which goes a few times through a text of so many bytes, once it is the caller's turn.
+	Work(textBytes int, do func())
+	// Hold reports whether so many more bytes may be used until Find returns.
+	Hold(memory int) bool
+}
+
+// File is a path in a repository or in a ref, which goes by its long name.
+type File struct {
+	Repo, Commit, Path string
+	Blob               blob.ID
+	Language           string
+}
+
+// Hit is a file that matches a Query.
+type Hit struct {
+	File
+	Lines []Line
+}
+
+// Line is a line of a file, or a window of a long one. Number counts from 1.
+type Line struct {
+	Number int
+	Text   string
+}
+
+// Definition is a line that defines a name.
+type Definition struct {
+	File
+	Line
+}
+
+// Answer says where a name is defined.
+type Answer struct {
+	// Name is empty if there is none at that place.
+	Name string
+	// Definitions has the likeliest first, and at most api.MaxDefinitions. More says that others were left out.
+	Definitions []Definition
+	More        bool
+	// Sure says that scopes and imports lead to one definition.
+	Sure bool
+}
+
+// Find returns the definitions of the name at a place in a file's decoded text.
+func Find(code Code, file File, text []byte, place Place) Answer {
+	var name symbols.Name
+	code.Work(place.End, func() { name = place.nameIn(symbols.GrammarOf(file.Language), text) })
+	if name.End == name.Start || name.End-name.Start > longestName {
+		return Answer{}
+	}
+	clicked := click{name: string(text[name.Start:name.End]), isMember: name.Member, qualifier: string(name.Qualifier)}
+	if !name.Member && languageOf(file).keywords[clicked.name] {
+		return Answer{}
+	}
+	r := newResolver(code, file.Repo)
+	s := r.parse(file, text)
+	at := s.tokenAt(name.Start)
+	answer := Answer{Name: clicked.name}
+	if targets := r.resolveNearFirst(s, at); len(targets) > 0 {
+		answer.Definitions = definitionsOf(targets)
+		answer.More = r.leftOut
+		answer.Sure = len(answer.Definitions) == 1 && !r.leftOut && !r.isDoubtful
+	} else if clicked.isMember || !s.builtins[clicked.name] {
+		r.describe(&clicked, s, at)
+		answer.Definitions, answer.More = r.guess(s, clicked)
+	}
+	if len(answer.Definitions) > api.MaxDefinitions {
+		answer.Definitions, answer.More = answer.Definitions[:api.MaxDefinitions], true
+	}
+	return answer
+}
+
+// longestName is that of package symbols, which finds no definition of a longer one.
+const longestName = 255
+
+// definitionsOf returns the targets' lines, up to one more than an answer holds.
+// Of a variable that is assigned several times, the first assignment is the definition.
+func definitionsOf(targets []target) (definitions []Definition) {
+	for i, t := range targets {
+		if len(definitions) > api.MaxDefinitions {
+			break
+		}
+		if i == 0 || t.role != variable || t.in != targets[i-1].in {
+			definitions = append(definitions, t.definition())
+		}
+	}
+	return definitions
+}

@@ -1,0 +1,219 @@
+package follow
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/symbols"
+	"github.com/spur-search/spur/test/tier"
+)
+
+// A file of testdata holds source files, each after a line "-- owner/repository/path". In them, ‹a› stands before a name to
+// click, and «a» on the line that must be the first answer. That must be sure, and for ‹a?› it must not. ‹› has no answer.
+var mark = regexp.MustCompile(`‹(\w*)(\??)›|«(\w+)»`)
+
+type markedClick struct {
+	file    File
+	offset  int
+	label   string
+	isGuess bool
+}
+
+// markedCode has the places of its definitions by their labels.
+type markedCode struct {
+	*memoryCode
+	clicks []markedClick
+	places map[string]string
+}
+
+func placeOf(file File, line int) string { return fmt.Sprintf("%s/%s:%d", file.Repo, file.Path, line) }
+
+func parseMarks(t testing.TB, all string) *markedCode {
+	code := &markedCode{memoryCode: newMemoryCode(t), places: map[string]string{}}
+	for _, part := range strings.Split("\n"+all, "\n-- ")[1:] {
+		name, text, _ := strings.Cut(part, "\n")
+		file := code.add(name, mark.ReplaceAllString(text, "")+"\n")
+		for _, span := range mark.FindAllStringIndex(text, -1) {
+			before, parts := mark.ReplaceAllString(text[:span[0]], ""), mark.FindStringSubmatch(text[span[0]:])
+			if parts[3] != "" {
+				code.places[parts[3]] = placeOf(file, 1+strings.Count(before, "\n"))
+			} else {
+				code.clicks = append(code.clicks, markedClick{file, len(before), parts[1], parts[2] != ""})
+			}
+		}
+	}
+	return code
+}
+
+func (c *markedCode) check(t *testing.T) {
+	require.NotEmpty(t, c.clicks)
+	for _, click := range c.clicks {
+		c.searches = nil
+		answer := Find(c, click.file, c.texts[click.file], At(click.offset))
+		about := fmt.Sprintf("‹%s› at %s", click.label, placeOf(click.file, 1+strings.Count(string(c.texts[click.file][:click.offset]), "\n")))
+		if click.label == "" {
+			assert.Empty(t, answer.Definitions, about)
+			continue
+		}
+		if !assert.NotEmpty(t, answer.Definitions, about) {
+			continue
+		}
+		first := answer.Definitions[0]
+		assert.Equal(t, fmt.Sprint(c.places[click.label], " ", !click.isGuess), fmt.Sprint(placeOf(first.File, first.Number), " ", answer.Sure), about)
+		if answer.Sure && first.Repo == click.file.Repo {
+			assert.False(t, slices.ContainsFunc(c.searches, func(q Query) bool { return q.Elsewhere }), "%s searched all repositories", about)
+		}
+	}
+}
+
+func eachCase(t testing.TB, use func(name string, text string)) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		use(filepath.Base(path), string(text))
+	}
+}
+
+func TestClicks(t *testing.T) {
+	eachCase(t, func(name, text string) {
+		t.Run(name, func(t *testing.T) { parseMarks(t, text).check(t) })
+	})
+}
+
+func TestASignIsPartOfANameOnlyWhereTheLanguageSaysSo(t *testing.T) {
+	code := parseMarks(t, `-- o/r/order.rb
+class Order
+  def «plain»save; end
+  def «bang»save!; end
+end
+-- o/r/use.rb
+order = Order.new
+order.‹bang›save!
+order.‹plain›save!=other
+-- o/r/use.rs
+macro_rules! «macro»save { () => {} }
+fn main() { ‹macro›save!(); }
+-- o/r/use.ts
+const «typed»save: Saver | null = find();
+‹typed›save!.run();`)
+	code.check(t)
+	var names []string
+	for _, click := range code.clicks {
+		names = append(names, Find(code, click.file, code.texts[click.file], At(click.offset)).Name)
+	}
+	require.Equal(t, []string{"save!", "save", "save", "save"}, names)
+}
+
+func TestACommonNameKeepsItsTrueDefinition(t *testing.T) {
+	var namesakes strings.Builder
+	for i := range api.DefaultLimit + 1 {
+		fmt.Fprintf(&namesakes, "-- o/r/a%d/a.go\npackage a\nfunc New() {}\nfunc (A) String() {}\n", i)
+		fmt.Fprintf(&namesakes, "-- o/r/shop/a%d.go\npackage shop\nfunc (A%[1]d) New() {}\n", i)
+		fmt.Fprintf(&namesakes, "-- o/r/a%d/a.py\nclass A:\n    def __init__(self): pass\n", i)
+		fmt.Fprintf(&namesakes, "-- o/r/a%d/Builder.java\npackage a%[1]d;\nclass Builder {}\n", i)
+	}
+	parseMarks(t, namesakes.String()+`-- o/r/shop/cart.go
+package shop
+type Cart struct{}
+func «new»New() Cart { return Cart{} }
+func (Cart) «string»String() string { return "" }
+-- o/r/main.go
+package main
+import "example.com/o/r/shop"
+var a, b = shop.‹new›New().‹string›String(), unknown.‹string?›String()
+-- o/r/base.py
+class Base:
+    def «init»__init__(self): pass
+-- o/r/child.py
+from base import Base
+class Child(Base):
+    def __init__(self):
+        super().‹init›__init__()
+-- o/r/z/Builder.java
+package z;
+class «builder»Builder {}
+-- o/r/z/Use.java
+package z;
+class Use { ‹builder›Builder b; }`).check(t)
+}
+
+var extensions = []string{"go", "py", "ts", "java", "kt", "scala", "cs", "c", "rs", "swift", "php", "rb", "sh", "vue"}
+
+func FuzzFind(f *testing.F) {
+	eachCase(f, func(_, all string) {
+		code := parseMarks(f, all)
+		for i, file := range code.files {
+			f.Add(string(code.texts[file]), uint8(i))
+		}
+	})
+	f.Fuzz(func(t *testing.T, text string, language uint8) {
+		code := newMemoryCode(t)
+		file := code.add("o/r/a."+extensions[int(language)%len(extensions)], strings.ReplaceAll(string([]rune(text)), "\x00", ""))
+		const clicks = 40
+		names := slices.Collect(symbols.Names(symbols.GrammarOf(file.Language), code.texts[file]))
+		for i := 0; i < len(names); i += 1 + len(names)/clicks {
+			answer := Find(code, file, code.texts[file], At(names[i].Start))
+			lines := strings.Split(string(code.texts[file]), "\n")
+			for _, d := range answer.Definitions {
+				require.Contains(t, lines[d.Number-1], d.Text)
+			}
+		}
+	})
+}
+
+// worstUnits make the most declarations, imports or rereading when they are repeated.
+var worstUnits = []string{
+	"a,", "a=1\n", "a:=", "a.", "(", "{", "f(a)=>", "int a;", "import a\n", "import \"a\"\n", "use a::{b,c};", "if ", "for a in ", "case ", "func(",
+	"class A{", "def a(b):\n b.c=b.d=1\n", "lambda ", "let (", "A<", "\"${a}\"", "`${a}`", "struct{a;", "|a|,", "a as ", "else if a{}",
+}
+
+func TestNoTextKeepsMoreMemoryThanItHolds(t *testing.T) {
+	tier.Integration(t)
+	liveBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	for _, unit := range worstUnits {
+		code := newMemoryCode(t)
+		for _, extension := range extensions {
+			code.add("o/r/a."+extension, "<?php\nvar "+strings.Repeat(unit, 2000))
+		}
+		r, before := newResolver(code, "o/r"), liveBytes()
+		for _, file := range code.files {
+			if languageOf(file) != nil {
+				r.parse(file, code.texts[file])
+			}
+		}
+		require.LessOrEqual(t, liveBytes()-before, code.held, unit)
+		runtime.KeepAlive(r)
+	}
+}
+
+func BenchmarkWorstTexts(b *testing.B) {
+	for _, language := range []string{"Go", "Python", "TypeScript", "Java", "Rust", "Ruby"} {
+		for _, unit := range worstUnits {
+			b.Run(language+"/"+unit, func(b *testing.B) {
+				text := []byte("var " + strings.Repeat(unit, 200_000/len(unit)) + "a")
+				b.SetBytes(int64(len(text)))
+				for b.Loop() {
+					Find(newMemoryCode(b), File{Repo: "o/r", Language: language}, text, At(len(text)-1))
+				}
+			})
+		}
+	}
+}

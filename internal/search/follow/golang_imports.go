@@ -1,0 +1,182 @@
+package follow
+
+import (
+	"bytes"
+	"go/build/constraint"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+)
+
+var (
+	goVersion = regexp.MustCompile(`[./]v\d+$`)
+	// goDecoration is what the last part of an import path often has beside the package's name.
+	goDecoration = regexp.MustCompile(`^go-|[.-]go$|-`)
+	goReceiver   = regexp.MustCompile(`^func \((?:\w+ )?\*?(\w+)`)
+)
+
+func isGoMethod(line Line) bool { return strings.HasPrefix(line.Text, "func (") }
+
+// goReceiverOf returns the type of which a line defines a method, or "".
+func goReceiverOf(line Line) string {
+	if found := goReceiver.FindStringSubmatch(line.Text); found != nil {
+		return found[1]
+	}
+	return ""
+}
+
+// readImport reads `name "path"`. An import with no name is only noted, and goImportsCalled finds it.
+func (g *goReader) readImport(first int) {
+	switch {
+	case g.kind(first) == literal && !g.isFull():
+		d := g.declare(first, imported, visibility{})
+		d.module = g.addModule(g.unquoted(first))
+		g.declarations = append(g.declarations, d)
+	case g.kind(first) == '.':
+		g.addWildcard(g.addModule(g.unquoted(first + 1)))
+	case g.kind(first+1) == literal:
+		g.declareImport(first, g.addModule(g.unquoted(first+1)), "")
+	}
+}
+
+// goImportsCalled returns the import that gives no name, and whose package is likely to have this one.
+func goImportsCalled(s *source, name string) []target {
+	for _, d := range s.declarations[:min(len(s.declarations), mostGoImports)] {
+		if s.kind(d.name) != literal || !strings.Contains(plainly(d.module.path), plainly(name)) {
+			continue
+		}
+		unversioned := path.Base(goVersion.ReplaceAllString(d.module.path, ""))
+		if name == path.Base(d.module.path) || name == goDecoration.ReplaceAllString(unversioned, "") {
+			return []target{{s, d}}
+		}
+	}
+	return nil
+}
+
+// mostGoImports bounds the work for each name. Imports come first in a file, and the largest programs' have about 200.
+const mostGoImports = 512
+
+func (g goRules) inPackage(r *resolver, s *source, owner, name string) []target {
+	if found := goImportsCalled(s, name); owner == "" && len(found) > 0 {
+		return found
+	}
+	withTests := strings.HasSuffix(s.Path, "_test.go") || owner != ""
+	found := g.inFolder(r, s.queryFor(owner, name), folderOf(s.Path), withTests)
+	found = slices.DeleteFunc(found, func(t target) bool { return t.in.packageName != s.packageName })
+	for _, m := range s.wildcards {
+		if len(found) == 0 && owner == "" && r.mayStep() {
+			found = g.inModule(r, s, m, name)
+		}
+	}
+	return found
+}
+
+// inFolder runs a query in one package.
+func (g goRules) inFolder(r *resolver, q Query, folder string, withTests bool) []target {
+	owner := q.Owner
+	if owner == "" {
+		q.Owner = asOwner(path.Base(folder)) // That leaves out methods, which might fill the page.
+	}
+	q.Paths = filesIn(folder)
+	hits, _ := r.search(q)
+	found := r.declaredIn(g.worthReading(hits, owner, withTests), q.Name, ownedBy(owner))
+	slices.SortStableFunc(found, func(a, b target) int { return count(a.in.needsTags) - count(b.in.needsTags) })
+	return found
+}
+
+// usualTags are those of a plain build on the commonest platform.
+var usualTags = wordsOf("linux unix amd64 cgo gc")
+
+// needsTags reports whether what precedes a file's package clause keeps it out of a plain build.
+func needsTags(head []byte) bool {
+	const longest = 1024
+	_, rest, _ := bytes.Cut(head, []byte("//go:build "))
+	line, _, _ := bytes.Cut(rest[:min(len(rest), longest)], []byte("\n"))
+	rule, err := constraint.Parse("//go:build " + string(line))
+	return err == nil && !rule.Eval(func(tag string) bool { return usualTags[tag] || strings.HasPrefix(tag, "go1.") })
+}
+
+// worthReading drops the files that can't have the definition, and puts last those for less usual platforms.
+func (goRules) worthReading(hits []Hit, owner string, withTests bool) []Hit {
+	hits = slices.DeleteFunc(hits, func(hit Hit) bool {
+		isWanted := func(line Line) bool { return isGoMethod(line) == (owner != "") }
+		return !withTests && strings.HasSuffix(hit.Path, "_test.go") || len(hit.Lines) < api.MaxDefinitions && !slices.ContainsFunc(hit.Lines, isWanted)
+	})
+	slices.SortStableFunc(hits, func(a, b Hit) int {
+		return count(otherPlatform.MatchString(a.Path)) - count(otherPlatform.MatchString(b.Path))
+	})
+	return hits
+}
+
+var otherPlatform = regexp.MustCompile(`_(windows|darwin|\w*bsd|solaris|aix|plan9|js|wasm)\.go$`)
+
+// inModule looks in this repository's modules and its vendor folder, in the repository that the path names, and then in all.
+func (g goRules) inModule(r *resolver, s *source, m *module, name string) []target {
+	if name == "" {
+		return nil
+	}
+	q := s.queryFor("", name)
+	if folder, isOwn := g.ownFolder(r, s, m.path); isOwn {
+		return g.inFolder(r, q, folder, false)
+	}
+	host, _, _ := strings.Cut(m.path, "/")
+	isStandard := !strings.Contains(host, ".")
+	anywhere := func(q Query) []target {
+		// The standard library is in src, and a vendored package has its whole path too.
+		q.Paths = `(^|/)(src|vendor)/` + literally(m.path) + `/[^/]+$`
+		hits, _ := r.search(q)
+		return r.declaredIn(r.inFirstRepo(g.worthReading(hits, "", false)), name, ownedBy(""))
+	}
+	return firstFound(
+		func() []target { return anywhere(q) },
+		func() []target {
+			repo, folder := goRepoOf(m.path)
+			if own, _ := api.SplitLongName(r.home); isStandard || limits.CheckRepoName(repo) != nil || strings.EqualFold(repo, own) {
+				return nil
+			}
+			named := q
+			named.Repo = repo
+			return g.inFolder(r, named, folder, false)
+		},
+		func() []target { return anywhere(r.elsewhere(q)) })
+}
+
+// goRepoOf splits host/owner/name/v2/folder into the repository and the folder.
+func goRepoOf(importPath string) (repo, folder string) {
+	parts := strings.Split(importPath, "/")
+	if len(parts) < 3 {
+		return "", ""
+	}
+	rest := parts[3:]
+	if len(rest) > 0 && goVersion.MatchString("/"+rest[0]) {
+		rest = rest[1:]
+	}
+	return parts[1] + "/" + parts[2], folderOf(path.Join(append(rest, "file")...))
+}
+
+// ownFolder returns the folder of an import path that is in the file's own repository, by its go.mod files or else by its name.
+func (goRules) ownFolder(r *resolver, s *source, importPath string) (folder string, isOwn bool) {
+	hits, _ := r.search(Query{Repo: s.Repo, Paths: `(^|/)go\.mod$`, Lines: `^module\s`})
+	longest, nearest := 0, 0
+	for _, hit := range hits {
+		for _, line := range hit.Lines {
+			fields := append(strings.Fields(line.Text), "", "")
+			modulePath := strings.Trim(fields[1], `"`)
+			rest, isWithin := strings.CutPrefix(importPath+"/", modulePath+"/")
+			nearness := sharedFolders(hit.Path, s.Path)
+			if isWithin && (len(modulePath) > longest || len(modulePath) == longest && nearness > nearest) {
+				folder, longest, nearest = folderOf(hit.Path)+rest, len(modulePath), nearness
+			}
+		}
+	}
+	if longest > 0 {
+		return folder, true
+	}
+	own, _ := api.SplitLongName(s.Repo)
+	repo, folder := goRepoOf(importPath)
+	return folder, strings.EqualFold(repo, own)
+}

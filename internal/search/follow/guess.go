@@ -1,0 +1,152 @@
+package follow
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/linguist"
+)
+
+// click is what a guess knows of a name.
+type click struct {
+	name string
+	// isMember says that the name has a qualifier, or is a key. qualifier is the word before it, if there is one.
+	isMember  bool
+	qualifier string
+	// from is the module that the name is known to be in, though it wasn't found there. importedBy is set if an import names it.
+	from       *module
+	importedBy *declaration
+}
+
+// describe adds what a file's scopes say of the name at a token.
+func (r *resolver) describe(c *click, s *source, at int) {
+	r.steps = 0
+	if c.isMember {
+		c.from = r.valueOf(s, at-1, 0).module
+		if s.closes(at - 1) { // as in cart().total
+			c.qualifier = s.spelling(s.partner(at-1) - 1)
+		}
+		return
+	}
+	_, c.isMember = s.key(r, s, at)
+	for _, t := range r.bindings(s, at) {
+		if t.role == imported && t.in == s {
+			c.name, c.from, c.importedBy = t.original, t.module, t.declaration
+		}
+	}
+}
+
+// candidate is a definition of a name that the click may mean.
+type candidate struct {
+	Definition
+	// owner is its type, if its file was read.
+	owner string
+}
+
+// guess ranks the definitions of a name. It searches other repositories unless this one fills the answer.
+func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
+	var candidates []candidate
+	own := s.named(c.name, func(d *declaration) bool { return d.role != imported && (d.isAtTop() || d.owner != "") })
+	for _, t := range own {
+		isRepeat := func(other candidate) bool { return t.role == variable && other.owner == t.owner }
+		if len(candidates) <= api.MaxDefinitions && !slices.ContainsFunc(candidates, isRepeat) {
+			candidates = append(candidates, candidate{t.definition(), t.owner})
+		}
+	}
+	add := func(hits []Hit) {
+		for _, hit := range hits {
+			if hit.File == s.File && len(own) > 0 {
+				continue
+			}
+			for _, line := range hit.Lines {
+				candidates = append(candidates, candidate{Definition: Definition{hit.File, line}})
+			}
+		}
+	}
+
+	around, q := surroundingsOf(s, s.imports), s.queryFor("", c.name)
+	if c.isMember && c.from == nil {
+		q.Lines = strings.ReplaceAll(s.fieldLine, "NAME", literally(c.name))
+	}
+	hits, more := around.search(r.searchAnyway, q)
+	add(hits)
+	if len(candidates) <= api.MaxDefinitions || c.from != nil {
+		q.Lines = ""
+		hits, moreElsewhere := r.searchAnyway(r.elsewhere(q))
+		add(hits)
+		more = more || moreElsewhere
+	}
+	if c.from != nil && c.from.lastPart() != "" {
+		// Namesakes in other modules are known to be wrong.
+		around = surroundingsOf(s, []*module{c.from})
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return around.fit(other.File) == 0 || other.File == s.File })
+	}
+	ranked = rank(candidates, around, c)
+	if c.importedBy != nil {
+		ranked = append(ranked, target{s, c.importedBy}.definition())
+	}
+	return ranked, more
+}
+
+// rank puts the likeliest candidate first. Those that are alike stay in the order of the search that found them.
+func rank(candidates []candidate, around surroundings, c click) []Definition {
+	merits := map[Definition][]int{}
+	var ranked []Definition
+	for _, other := range candidates {
+		merits[other.Definition] = meritsOf(other, around, c)
+		ranked = append(ranked, other.Definition)
+	}
+	slices.SortStableFunc(ranked, func(a, b Definition) int { return slices.Compare(merits[b], merits[a]) })
+	return ranked
+}
+
+// meritsOf lists what speaks for a candidate, the weightiest first.
+func meritsOf(other candidate, around surroundings, c click) []int {
+	ring := around.ringOf(other.File)
+	isOfRightSort := other.looksLikeMember() == (c.isMember && c.from == nil) || !c.isMember && around.impliesSelf
+	if ring == otherRepo {
+		return []int{count(isOfRightSort), 0, around.fit(other.File), other.likeness(c.qualifier), sharedFolders(other.Repo, around.Repo)}
+	}
+	isOutOfReach := linguist.IsTest(other.Path) && !linguist.IsTest(around.Path)
+	return []int{count(isOfRightSort), 1, count(!isOutOfReach), other.likeness(c.qualifier), int(ring), sharedFolders(other.Path, around.Path)}
+}
+
+func count(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+// looksLikeMember goes by the line: a member's is indented, or names its receiver.
+func (c candidate) looksLikeMember() bool {
+	return c.owner != "" || strings.IndexAny(c.Text, " \t") == 0 || isGoMethod(c.Line) ||
+		strings.Contains(c.Text, "::") || strings.Contains(c.Text, ".prototype.")
+}
+
+// likeness is 2 if a candidate's type, file or folder is called as the qualifier is, and 1 if one of those names ends with the other.
+func (c candidate) likeness(qualifier string) (most int) {
+	const shortest = 3 // A shorter name is the end of too many.
+	qualifier = plainly(qualifier)
+	file, _, _ := strings.Cut(path.Base(c.Path), ".")
+	for _, name := range []string{c.owner, goReceiverOf(c.Line), file, path.Base(path.Dir(c.Repo + "/" + c.Path))} {
+		name = plainly(name)
+		switch {
+		case name == qualifier && name != "":
+			return 2
+		case min(len(name), len(qualifier)) >= shortest && (strings.HasSuffix(name, qualifier) || strings.HasSuffix(qualifier, name)):
+			most = 1
+		}
+	}
+	return most
+}
+
+// sharedFolders counts the folders that two paths begin with alike.
+func sharedFolders(a, b string) (shared int) {
+	for i := 0; i < min(len(a), len(b)) && a[i] == b[i]; i++ {
+		shared += count(a[i] == '/')
+	}
+	return shared
+}

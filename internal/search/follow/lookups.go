@@ -1,0 +1,155 @@
+package follow
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+// What one click may take. journal/following-names.md has what real ones do. Past these, the name's definitions are guessed.
+const (
+	mostSearches = 12
+	mostFiles    = 16
+	// mostSteps counts the names and types that are looked at. It ends every cycle.
+	mostSteps = 200
+	// A step goes through a file's declarations, so it counts once more for each declarationsPerStep of the largest file.
+	declarationsPerStep = 8000
+	// mostNamesakes is how many declarations of one name are looked at.
+	mostNamesakes = 64
+	// filesPerName is how many files are read for one name. Several define it where each is for another platform.
+	filesPerName = 6
+)
+
+// A token takes at most tokenMemory bytes, with its share of the declarations. It takes as long as tokenWork bytes of text do.
+const tokenMemory, tokenWork = 128, 12
+
+// resolver holds what one click has looked up, so that nothing is asked for twice.
+type resolver struct {
+	code Code
+	// home is the repository of the click. Others are searched only once mayLeave is set, and wouldLeave says that one wasn't.
+	home                 string
+	mayLeave, wouldLeave bool
+	pages                map[Query]page
+	sources              map[File]*source
+	steps, stepSize      int
+	// following holds the declarations whose meaning is being worked out.
+	following map[*declaration]bool
+	// leftOut says that some candidates weren't read, and isDoubtful that some step had to choose.
+	leftOut, isDoubtful bool
+}
+
+// page is the answer to a Query.
+type page struct {
+	hits []Hit
+	more bool
+}
+
+func newResolver(code Code, home string) *resolver {
+	return &resolver{code: code, home: home, pages: map[Query]page{}, sources: map[File]*source{}, following: map[*declaration]bool{}}
+}
+
+// mayStep counts a step, and reports whether it is within the limit.
+func (r *resolver) mayStep() bool {
+	r.steps += r.stepSize
+	return r.steps <= mostSteps
+}
+
+// search is Code.Search within the click's limits. The caller may change the list.
+func (r *resolver) search(q Query) (hits []Hit, more bool) {
+	if !r.mayLeave && (q.Elsewhere || q.Repo != r.home) {
+		r.wouldLeave = true
+		return nil, false
+	}
+	if _, isKnown := r.pages[q]; !isKnown && len(r.pages) >= mostSearches {
+		r.leftOut = true
+		return nil, false
+	}
+	return r.searchAnyway(q)
+}
+
+// searchAnyway is search for the few queries of a guess, which come after all others.
+func (r *resolver) searchAnyway(q Query) (hits []Hit, more bool) {
+	p, isKnown := r.pages[q]
+	if !isKnown {
+		p.hits, p.more = r.code.Search(q)
+		r.pages[q] = p
+	}
+	return slices.Clone(p.hits), p.more
+}
+
+// parse reads a text in a language that has a grammar.
+func (r *resolver) parse(file File, text []byte) *source {
+	s := &source{File: file, language: languageOf(file), defaultExport: none}
+	r.sources[file] = s
+	grammar := symbols.GrammarOf(file.Language)
+	count := 0
+	r.code.Work(len(text), func() { count = countTokens(grammar, text) })
+	if r.code.Hold(count * tokenMemory) {
+		r.code.Work(len(text)+count*tokenWork, func() {
+			s.tokens = readTokens(grammar, text, count)
+			s.rules.declare(s)
+		})
+	}
+	r.leftOut = r.leftOut || s.text == nil
+	r.stepSize = max(r.stepSize, 1+len(s.declarations)/declarationsPerStep)
+	return s
+}
+
+// open reads the first few files of some hits.
+func (r *resolver) open(hits []Hit) (opened []*source) {
+	for i, hit := range hits {
+		s := r.sources[hit.File]
+		switch {
+		case s != nil:
+			opened = append(opened, s)
+		case i >= filesPerName || len(r.sources) >= mostFiles:
+			r.leftOut = true
+		case languageOf(hit.File) != nil:
+			opened = append(opened, r.parse(hit.File, r.code.Read(hit.File)))
+		}
+	}
+	return opened
+}
+
+// declaredIn returns what the files of some hits declare by a name, of those declarations for which keep holds.
+func (r *resolver) declaredIn(hits []Hit, name string, keep func(*declaration) bool) (found []target) {
+	for _, s := range r.open(hits) {
+		found = append(found, s.named(name, func(d *declaration) bool { return d.role != imported && keep(d) })...)
+	}
+	return found
+}
+
+// ownedBy returns a test for the members of a type, or with no owner, for what is declared at a file's top.
+func ownedBy(owner string) func(*declaration) bool {
+	if owner == "" {
+		return (*declaration).isAtTop
+	}
+	return func(d *declaration) bool { return d.owner == owner }
+}
+
+// best returns those of the hits that have the highest score, unless that is zero.
+func best(hits []Hit, score func(Hit) int) (kept []Hit) {
+	highest := 1
+	for _, hit := range hits {
+		switch n := score(hit); {
+		case n > highest:
+			highest, kept = n, []Hit{hit}
+		case n == highest:
+			kept = append(kept, hit)
+		}
+	}
+	return kept
+}
+
+// inFirstRepo keeps the hits of the repository that the search ranked first. If there are others, that is a guess.
+func (r *resolver) inFirstRepo(hits []Hit) []Hit {
+	kept := slices.DeleteFunc(slices.Clone(hits), func(hit Hit) bool { return hit.Repo != hits[0].Repo })
+	r.leftOut = r.leftOut || len(kept) < len(hits)
+	return kept
+}
+
+// elsewhere returns a query for all repositories but the click's. On a ref, its default branch is another commit, and mustn't answer.
+func (r *resolver) elsewhere(q Query) Query {
+	q.Repo, q.Elsewhere = r.home, true
+	return q
+}

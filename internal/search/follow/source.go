@@ -1,0 +1,207 @@
+package follow
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/spur-search/spur/internal/search/match"
+)
+
+// source is a file that has been read. One that was too large to parse has no tokens.
+type source struct {
+	File
+	*language
+	tokens
+	declarations []*declaration
+	// imports has every module that the file names, and wildcards those of which it sees all names.
+	imports, wildcards []*module
+	// packageName is set in Go, and needsTags if a plain build leaves the file out.
+	packageName string
+	needsTags   bool
+	// defaultExport is the name that a JavaScript module stands for, or none.
+	defaultExport int
+}
+
+// role says what a declaration declares.
+type role uint8
+
+const (
+	variable role = iota // also a constant, a parameter or a field
+	function
+	class // any type
+	imported
+	label
+)
+
+// declaration is a place where a file gives a name its meaning. Its numbers are indexes of tokens, or none.
+type declaration struct {
+	name int
+	// The bare name means this from the token from, up to the token to. Of several, those with the greatest scope hide the rest.
+	visibility
+	// A member has the name of its type as owner. parent is the name of the type or function that it is written in.
+	owner  string
+	parent int
+	// A type or a function has its body from the token body, up to the token end.
+	body, end int
+	// bases are the last names of the types that a type inherits from or embeds.
+	bases []int
+
+	// typed is where its type is written, or a function's result. value is where the expression begins that is given to it.
+	typed, value int
+	// An imported name is a module, or else the name called original in that module.
+	module   *module
+	original string
+
+	// result says which of the value's results it takes, and iterates that it takes the value's elements.
+	result   uint8
+	iterates bool
+	role     role
+	// isAlsoUse says that the name may well be defined elsewhere, as in an assignment.
+	isAlsoUse bool
+	// isAlsoLocal says that a member is a parameter too.
+	isAlsoLocal bool
+}
+
+// visibility is a run of tokens in a scope, which goes by its first token. The zero value is nowhere.
+type visibility struct{ scope, from, to int }
+
+// wholeFile is the scope of what is declared at the top.
+const wholeFile = -1
+
+func (s *source) everywhere() visibility { return visibility{wholeFile, 0, len(s.list)} }
+
+func (d *declaration) isAtTop() bool { return d.scope == wholeFile }
+
+// Real files have under one declaration or import for every three tokens. Past that, they are dropped, so that tokenMemory holds.
+const tokensPerDeclaration, leastDeclarations = 3, 64
+
+func (s *source) isFull() bool {
+	return len(s.declarations)+len(s.imports) >= leastDeclarations+len(s.list)/tokensPerDeclaration
+}
+
+// declare adds a declaration, for the caller to fill in.
+func (s *source) declare(name int, role role, where visibility) *declaration {
+	d := &declaration{name: name, role: role, visibility: where, parent: none, body: none, end: none, typed: none, value: none}
+	if s.kind(name) == word && !s.isFull() {
+		s.declarations = append(s.declarations, d)
+	}
+	return d
+}
+
+// declareMember adds a member that is written in its type's body.
+func (s *source) declareMember(name int, role role, of *declaration) *declaration {
+	d := s.declare(name, role, visibility{})
+	d.owner, d.parent = s.spelling(of.name), of.name
+	return d
+}
+
+// declareImport gives a name to a module, or to one of its names.
+func (s *source) declareImport(name int, from *module, original string) *declaration {
+	d := s.declare(name, imported, s.everywhere())
+	d.module, d.original = from, original
+	return d
+}
+
+// addModule notes that the file imports a module.
+func (s *source) addModule(path string) *module {
+	m := &module{path[:min(len(path), longestName)]}
+	if !s.isFull() {
+		s.imports = append(s.imports, m)
+	}
+	return m
+}
+
+func (s *source) addWildcard(m *module) {
+	if !s.isFull() {
+		s.wildcards = append(s.wildcards, m)
+	}
+}
+
+// named returns the declarations of a name for which keep holds. PHP declares the member a as $a.
+func (s *source) named(name string, keep func(*declaration) bool) (found []target) {
+	asVariable := "$" + name
+	for _, d := range s.declarations {
+		if (s.is(d.name, name) || d.owner != "" && s.is(d.name, asVariable)) && keep(d) {
+			found = append(found, target{s, d})
+		}
+	}
+	return found
+}
+
+// declaredAt returns the declaration whose name is a token, or nil.
+func (s *source) declaredAt(i int) *declaration {
+	for _, d := range s.declarations {
+		if d.name == i {
+			return d
+		}
+	}
+	return nil
+}
+
+// visible returns the declarations that a bare name has at a token, in the innermost scope that has any.
+func (s *source) visible(name string, at int) (found []target) {
+	body := s.enclosing(at, function, class)
+	for _, t := range s.named(name, func(d *declaration) bool { return d.from <= at && at < d.to && d.role != label }) {
+		switch {
+		case t.owner != "" && !t.isAlsoLocal && !s.impliesSelf && (body == nil || body.name != t.parent):
+		case len(found) == 0 || t.scope > found[0].scope:
+			found = append(found[:0], t)
+		case t.scope == found[0].scope:
+			found = append(found, t)
+		}
+	}
+	return found
+}
+
+// enclosing returns the innermost declaration, in one of two roles, whose body holds a token, or nil.
+func (s *source) enclosing(at int, either, or role) (inner *declaration) {
+	for _, d := range s.declarations {
+		if d.body <= at && at < d.end && (d.role == either || d.role == or) && (inner == nil || d.body > inner.body) {
+			inner = d
+		}
+	}
+	return inner
+}
+
+// target is a declaration with its file.
+type target struct {
+	in *source
+	*declaration
+}
+
+func (t target) definition() Definition {
+	name := t.in.at(t.name)
+	number := 1 + bytes.Count(t.in.text[:name.start], []byte("\n"))
+	return Definition{t.in.File, Line{number, string(match.LineAround(t.in.text, int(name.start), int(name.end)))}}
+}
+
+// module is a package, a namespace or a file, as an import spells it.
+type module struct{ path string }
+
+// parts returns the names in the path. Those that only say where it starts are left out.
+func (m *module) parts() []string {
+	parts := strings.FieldsFunc(m.path, func(c rune) bool { return strings.ContainsRune(`./\:@~`, c) })
+	for len(parts) > 0 && (parts[0] == "crate" || parts[0] == "super" || parts[0] == "self") {
+		parts = parts[1:]
+	}
+	return parts
+}
+
+// lastPart returns the module's own name, or "".
+func (m *module) lastPart() string {
+	parts := m.parts()
+	if len(parts) == 0 {
+		return ""
+	}
+	return parts[len(parts)-1]
+}
+
+// child returns the module of a name within this one.
+func (m *module) child(name string) *module {
+	return &module{strings.TrimSuffix(m.path, ".") + "." + name}
+}
+
+// asModule returns a file as the definition of a module, given the path by which it would import itself. Its line is the first.
+func (s *source) asModule(path string) target {
+	return target{s, &declaration{name: none, role: imported, module: &module{path}}}
+}

@@ -1,0 +1,173 @@
+package follow
+
+import (
+	"bytes"
+	"strings"
+)
+
+// value is what is known of an expression: a module, or a type. A type and its instances are one value, and a function is
+// what it returns. So a call changes nothing, and Cart().total, Cart.total and newCart().total are all found alike.
+// The zero value is unknown.
+type value struct {
+	// in is the file that declares the class, or that imports the module.
+	in     *source
+	class  *declaration
+	module *module
+	// containers counts the lists, maps and channels around the type.
+	containers int
+	// isSuper leaves out the type's own members.
+	isSuper bool
+}
+
+func (v value) asTargets() []target {
+	if v.class == nil {
+		return nil
+	}
+	return []target{{v.in, v.class}}
+}
+
+// unwrappers are the methods that give what they are called on, as far as its members go.
+var unwrappers = wordsOf("new unwrap expect await clone as_ref as_mut borrow borrow_mut lock")
+
+// valueOf evaluates the expression that ends with a token. If it has several results, result chooses one.
+func (r *resolver) valueOf(s *source, last, result int) value {
+	if !r.mayStep() {
+		return value{}
+	}
+	if v, isSpecial := s.rules.valueOf(r, s, last); isSpecial {
+		return v
+	}
+	opener := s.partner(last)
+	switch s.kind(last) {
+	case word, embedded:
+		return r.valueOfName(s, last, result)
+	case '?', '!':
+		return r.valueOf(s, last-1, result)
+	case '>':
+		return r.valueOf(s, s.otherAngle(last)-1, result)
+	case ')':
+		if s.followsOperand(opener) {
+			return r.valueOf(s, opener-1, result)
+		}
+		return r.valueOf(s, s.endOfValue(s, opener+1), result)
+	case ']':
+		if !s.followsOperand(opener) {
+			return value{}
+		}
+		indexed := r.valueOf(s, opener-1, result)
+		if isSlice := s.until(opener+1, func(i int) bool { return s.kind(i) == ':' }) < last; isSlice {
+			return indexed
+		}
+		return r.elementOf(indexed)
+	}
+	return value{}
+}
+
+// followsOperand reports whether a bracket calls or indexes what is before it.
+func (s *source) followsOperand(opener int) bool {
+	return !s.startsLine(opener) && (s.isName(opener-1) || s.isMember(opener-1) || s.isAny(opener-1, ')', ']', '>'))
+}
+
+// isName reports whether a token is a bare word, and no keyword.
+func (s *source) isName(i int) bool { return s.isBare(i) && !s.keywords[string(s.bytes(i))] }
+
+func (r *resolver) valueOfName(s *source, at, result int) value {
+	name := s.spelling(at)
+	if s.supers[name] && !s.isMember(at) {
+		v := r.self(s, at)
+		v.isSuper = true
+		return v
+	}
+	v := r.valueOfAny(r.bindings(s, at), result)
+	switch {
+	case v.in != nil:
+	case s.isMember(at) && unwrappers[name]:
+		return r.valueOf(s, at-1, 0)
+	case !looksLikeType(name) && bytes.HasPrefix(s.text[s.at(at).end:], []byte("::")): // a namespace, which needs no import
+		return value{in: s, module: &module{name}}
+	}
+	return v
+}
+
+// valueOfAny returns the first value that is known among a name's declarations.
+func (r *resolver) valueOfAny(targets []target, result int) value {
+	for _, t := range targets {
+		if v := r.valueOfTarget(t, result); v.in != nil {
+			r.isDoubtful = r.isDoubtful || targets[0].in != targets[len(targets)-1].in
+			return v
+		}
+	}
+	return value{}
+}
+
+func (r *resolver) valueOfTarget(t target, result int) value {
+	s := t.in
+	switch {
+	case t.role == class:
+		return value{in: s, class: t.declaration}
+	case t.role == imported && t.original == "":
+		return value{in: s, module: t.module}
+	case r.following[t.declaration] || t.role != imported && t.typed == none && t.value == none || !r.mayStep():
+		return value{}
+	}
+	r.following[t.declaration] = true
+	defer delete(r.following, t.declaration)
+	if t.role == imported {
+		found := s.inModule(r, s, t.module, t.original)
+		if len(found) == 0 {
+			return value{in: s, module: t.module.child(t.original)}
+		}
+		return r.valueOfAny(found, result)
+	}
+	v := r.typeValue(s, t.typed, result)
+	if v.in == nil && t.value != none {
+		v = r.valueOf(s, s.endOfValue(s, t.value), max(result, int(t.result)))
+	}
+	if t.iterates {
+		return r.elementOf(v)
+	}
+	return v
+}
+
+// typeValue evaluates the type that is written from a token on.
+func (r *resolver) typeValue(s *source, at, result int) (v value) {
+	if at == none {
+		return v
+	}
+	name, containers := s.typeAt(s, at, result)
+	if s.kind(name) == literal { // Python's "Cart"
+		first, rest, isDotted := strings.Cut(s.unquoted(name), ".")
+		v = r.valueOfAny(s.visible(first, name), 0)
+		if isDotted {
+			v = r.valueOfAny(r.member(v, rest), 0)
+		}
+	} else {
+		v = r.valueOfName(s, name, 0)
+	}
+	v.containers += containers
+	return v
+}
+
+// elementOf returns what a container holds. Anything else stays as it is, since the brackets may hold a generic type's arguments.
+func (r *resolver) elementOf(v value) value {
+	if v.containers == 0 && v.class != nil {
+		if underlying := r.typeValue(v.in, v.class.typed, 0); underlying.containers > 0 {
+			v = underlying
+		}
+	}
+	v.containers = max(v.containers-1, 0)
+	return v
+}
+
+// self returns the type whose body or method holds a token.
+func (r *resolver) self(s *source, at int) value {
+	for d := s.enclosing(at, function, class); d != nil && r.mayStep(); d = s.enclosing(d.name, function, class) {
+		switch {
+		case d.role == class:
+			return value{in: s, class: d}
+		case d.owner != "" && d.parent == none:
+			return r.valueOfAny(r.lookUp(s, d.name, d.owner), 0)
+		}
+	}
+	return value{}
+}
