@@ -155,6 +155,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	wire.RegisterPackerServer(p.Server, cfg.Ingester.Packer())
 	listGateways := func(addresses []string) {
 		owners.List(addresses)
+		cfg.Queue.CountGateways(len(addresses))
 		cfg.Ingester.ListGateways(addresses)
 	}
 	adopt := func(m *wire.Map) {

@@ -82,7 +82,7 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
+		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(),
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }

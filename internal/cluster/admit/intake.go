@@ -1,121 +1,92 @@
 package admit
 
 import (
-	"math"
 	"runtime"
-	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
 	// toleratedDelay is the wait for a gateway's core that means overload. Until the cores are full, it is nearly always under 10 ms.
 	toleratedDelay = 40 * time.Millisecond
-	// The ceiling is set anew after each intakeStep, from the median of the delays that were seen in it.
-	intakeStep = 100 * time.Millisecond
-	// It begins at firstCeiling times the rate of the step that was overloaded, so that one stall refuses nobody.
-	firstCeiling = 1.5
-	// It falls by more for a longer delay, within these bounds.
-	gentlestFall, steepestFall, rise = 0.95, 0.85, 1.03
 	// leastRatePerCore is less than a core can do in the widest cluster. A gateway with over ownCores likely shares them with other roles.
 	leastRatePerCore, ownCores = 30, 4
-	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
-	fewestDelays = 3
-	// The bound is lifted once it is unusedBy times what is asked for.
-	unusedBy = 3
+
+	// Shards are overloaded once a request has waited toleratedWait in the median process, for shardsLasting. The slowest
+	// process then takes a few times as long, which still leaves a search of several rounds within the default timeout.
+	toleratedWait, shardsLasting = 100 * time.Millisecond, 300 * time.Millisecond
+	// leastClusterRate is a fifth of what a pair of full replicas can do. The gateways share it.
+	leastClusterRate = 60
+	// reportLasts outlasts a round of the default timeout. Shards that are too busy to answer report nothing.
+	reportLasts = 2 * time.Second
+
 	// While more searches wait than can begin in longestLine, each is refused after one part in impatience of its patience.
 	longestLine = 250 * time.Millisecond
 	impatience  = 5
 )
 
-// intake bounds the rate at which a gateway begins searches, while the gateways can't keep up with them.
+// intake bounds the rate at which a gateway begins searches, while the gateways or the shards can't keep up with them.
 //
-// The shards say nothing of such an overload: they idle while calls and answers queue for the gateways' cores. Every search
-// then makes all of its calls and times out, and none is answered. So the intake watches that queue. While it is long, the rate
-// falls to what the gateways can do, and the rest is refused before it has cost anything. Queue.next says who gets the turns.
+// In either overload every search would make all of its calls and time out, and none would be answered. Among many gateways,
+// none has enough searches in flight to tell that from their number. So the intake watches how long work waits for the cores of each
+// kind. While that is long, the rate falls to what they can do, and the rest is refused before it has cost anything. Queue.next says who gets the turns.
 //
-// The rate answers each new delay at once: twice the tolerated delay halves it. The ceiling from which it
-// falls moves slowly. A rate that only fell step by step would go on falling while the queue drains, and then leave the cores idle.
-//
-// It bounds a rate, and not the searches in flight, and it follows the wait for a gateway's core, and not the searches'
-// times. Either of the others would let a shard's work on code that a caller can't read decide that caller's 429.
+// It bounds a rate, and not the searches in flight, and it follows the wait for a core, and not the searches'
+// times. Either of the others would let a search's work on code that its caller can't read decide that caller's 429.
 // They would also take a slow network or a paused pair of twins for load.
 type intake struct {
-	// delay is nil for a queue that has no such bound.
+	// delay is the wait for the gateways' cores. It is nil for a queue that has no such bound.
 	delay func() time.Duration
-	// turns is nil while there is no overload. Otherwise its rate is the ceiling, or less while the delay is long.
-	turns   *rate.Limiter
-	ceiling float64
+	// shardsWait is that for the shards' cores, as of reported.
+	shardsWait time.Duration
+	reported   time.Time
 
-	// pushes give way first. No search is held back until they have.
+	byGateways, byShards throttle
+	// pushes give way first. No search is held back for the gateways' sake until they have.
 	pushes pushCeiling
-
-	// These are for the step that began at since.
-	since  time.Time
-	delays []time.Duration
-	begun  int
 }
 
-// Watch has the queue hold new searches back while delay is long. That says how long work waits for the gateways' cores. Call it before any other method.
+func newIntake() intake {
+	return intake{
+		byGateways: throttle{tolerated: toleratedDelay, leastRate: float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0)))},
+		byShards:   throttle{tolerated: toleratedWait, lasting: shardsLasting, leastRate: leastClusterRate},
+	}
+}
+
+// Watch has the queue hold new searches back in an overload. delay says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
 
-// leastRate is too little to be what fills a gateway's cores. If they are slow all the same, as when their host takes them away for a moment, refusals wouldn't help.
-func leastRate() float64 { return float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0))) }
+// CountGateways says how many gateways share the shards, with this one.
+func (q *Queue) CountGateways(gateways int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.intake.byShards.leastRate = leastClusterRate / float64(max(1, gateways))
+}
 
-func (in *intake) hasTurn(now time.Time) bool { return in.turns == nil || in.turns.TokensAt(now) >= 1 }
+func (in *intake) hasTurn(now time.Time) bool {
+	return in.byGateways.hasTurn(now) && in.byShards.hasTurn(now)
+}
 
 func (in *intake) take(now time.Time) {
-	in.begun++
-	if in.turns != nil {
-		in.turns.AllowN(now, 1)
-	}
+	in.byGateways.take(now)
+	in.byShards.take(now)
 }
 
 // limit returns the searches that may begin each second.
-func (in *intake) limit() float64 {
-	if in.turns == nil {
-		return math.Inf(1)
-	}
-	return float64(in.turns.Limit())
-}
+func (in *intake) limit() float64 { return min(in.byGateways.limit(), in.byShards.limit()) }
 
-// observe takes the delay that a search has found on its arrival.
-func (in *intake) observe(delay time.Duration, now time.Time) {
-	in.delays = append(in.delays, delay)
-	if now.Sub(in.since) >= intakeStep && len(in.delays) >= fewestDelays {
-		in.endStep(now)
-	}
-	if in.turns == nil {
-		return
-	}
-	perSecond := max(leastRate(), in.ceiling*float64(toleratedDelay)/float64(max(toleratedDelay, delay)))
-	in.turns.SetLimitAt(now, rate.Limit(perSecond))
-	in.turns.SetBurstAt(now, fewestDelays+int(perSecond*toleratedDelay.Seconds()))
-}
-
-func (in *intake) endStep(now time.Time) {
-	slices.Sort(in.delays)
-	lasted := now.Sub(in.since)
-	median := in.delays[len(in.delays)/2]
-	asked, used := float64(len(in.delays))/lasted.Seconds(), float64(in.begun)/lasted.Seconds()
-	in.since, in.delays, in.begun = now, in.delays[:0], 0
-	overloaded := median > toleratedDelay
-	pushesGiveWay := in.pushes.endStep(median, lasted, in.limit() < asked, now)
-	switch {
-	case in.turns == nil && pushesGiveWay:
-	case in.turns == nil && overloaded && used > leastRate():
-		in.ceiling = firstCeiling * used
-		in.turns = rate.NewLimiter(rate.Limit(in.ceiling), fewestDelays)
-	case in.turns == nil:
-	case overloaded:
-		fall := max(steepestFall, min(gentlestFall, math.Cbrt(float64(toleratedDelay)/float64(median))))
-		in.ceiling = max(leastRate(), fall*in.ceiling)
-	default:
-		in.ceiling *= math.Pow(rise, float64(lasted)/float64(intakeStep))
-		if in.ceiling > unusedBy*asked {
-			in.turns = nil
+// observe looks at the waits as a search arrives.
+func (in *intake) observe(now time.Time) {
+	if step, hasEnded := in.byGateways.observe(in.delay(), now); hasEnded {
+		pushesGiveWay := in.pushes.endStep(step.delay, step.lasted, in.byGateways.limit() < step.asked, now)
+		if !pushesGiveWay || in.byGateways.turns != nil {
+			in.byGateways.adjust(step, now)
 		}
+	}
+	if now.Sub(in.reported) > reportLasts {
+		in.shardsWait = 0
+	}
+	if step, hasEnded := in.byShards.observe(in.shardsWait, now); hasEnded {
+		in.byShards.adjust(step, now)
 	}
 }
 

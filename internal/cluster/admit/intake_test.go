@@ -21,6 +21,8 @@ const capacity = 200
 type modelGateway struct {
 	queue      *Queue
 	shardsTake time.Duration
+	// shards, if set, do as much work again for each search, and report their wait as they begin on it.
+	shards *modelGateway
 
 	mu        sync.Mutex
 	busyUntil time.Time
@@ -48,6 +50,11 @@ func (g *modelGateway) search(t *testing.T, caller Caller) error {
 	ticket, err := g.queue.Enter(ctx, caller, Need{Work: time.Millisecond, Begins: true})
 	if err == nil {
 		time.Sleep(g.book(time.Second/capacity) + g.shardsTake)
+		if g.shards != nil {
+			wait := g.shards.book(time.Second / capacity)
+			time.Sleep(wait)
+			g.queue.Report(Load{Cores: 1000, FrontWait: wait})
+		}
 		ticket.Leave()
 	}
 	return err
@@ -96,6 +103,43 @@ func TestThoseWhoOverloadAGatewayAreRefusedAndOthersAreNot(t *testing.T) {
 		defer flood.Wait()
 		flood.Go(func() { g.offer(t, "agent", 30, 3*capacity, 5) })
 		_, refusals := g.offer(t, "person", 50, capacity/10, 5)
+		require.Empty(t, refusals)
+	})
+}
+
+// offerThroughMany spreads searches over gateways that share their shards. It returns how long each answer and each refusal took.
+func offerThroughMany(t *testing.T, shards *modelGateway, perSecond, seconds int) (answers, refusals []time.Duration) {
+	const gateways = 20
+	var took, refused [gateways][]time.Duration
+	var offers sync.WaitGroup
+	for i := range gateways {
+		g := newModelGateway(0)
+		g.shards = shards
+		g.queue.CountGateways(gateways)
+		offers.Go(func() { took[i], refused[i] = g.offer(t, "user", 2000, perSecond/gateways, seconds) })
+		time.Sleep(time.Second/time.Duration(perSecond) + time.Microsecond)
+	}
+	offers.Wait()
+	return slices.Concat(took[:]...), slices.Concat(refused[:]...)
+}
+
+func TestManyGatewaysLetFullShardsDeliverTheirCapacity(t *testing.T) {
+	for _, perSecond := range []int{capacity * 3 / 2, 3 * capacity} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 30
+			answers, _ := offerThroughMany(t, &modelGateway{}, perSecond, seconds)
+			inTime := slices.DeleteFunc(answers, func(took time.Duration) bool { return took >= time.Second })
+			t.Log(len(inTime)/seconds, "answers a second are in time")
+			require.Greater(t, len(inTime), capacity*seconds*7/10)
+		})
+	}
+}
+
+func TestOneStallOfAllShardsRefusesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards := &modelGateway{}
+		time.AfterFunc(time.Second, func() { shards.book(shardsLasting) })
+		_, refusals := offerThroughMany(t, shards, capacity/2, 5)
 		require.Empty(t, refusals)
 	})
 }

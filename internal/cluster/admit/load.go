@@ -34,6 +34,7 @@ func (q *Queue) Report(load Load) {
 	q.window.least = float64(q.policy.window())
 	q.wide.report(load.BehindWait, now)
 	q.window.report(load.BehindWait, now)
+	q.intake.shardsWait, q.intake.reported = load.FrontWait, now
 	q.frontWaits.add(load.FrontWait >= longWait, now)
 	q.behindWaits.add(load.BehindWait >= longWait, now)
 }

@@ -13,7 +13,8 @@ import (
 func playPushes(delay func(at time.Duration, lately int) time.Duration) (perSecond int, heldBack time.Duration) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	began := time.Now()
-	in := &intake{since: began}
+	in := newIntake()
+	in.byGateways.since = began
 	var begun []time.Duration
 	late, waiting := 0, false
 	var turnAt time.Time
@@ -31,14 +32,15 @@ func playPushes(delay func(at time.Duration, lately int) time.Duration) (perSeco
 				late++
 			}
 		}
-		for len(begun) > 0 && at-begun[0] > intakeStep {
+		for len(begun) > 0 && at-begun[0] > throttleStep {
 			begun = begun[1:]
 		}
 		if at%time.Millisecond == 0 {
-			in.observe(delay(at, len(begun)), now)
+			in.delay = func() time.Duration { return delay(at, len(begun)) }
+			in.observe(now)
 			in.take(now)
 		}
-		if in.turns != nil && heldBack == 0 {
+		if in.byGateways.turns != nil && heldBack == 0 {
 			heldBack = at
 		}
 	}
@@ -67,7 +69,7 @@ func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
 	perSecond, _ := playPushes(func(at time.Duration, _ int) time.Duration {
-		if at%time.Second < 3*intakeStep/2 {
+		if at%time.Second < 3*throttleStep/2 {
 			return time.Second
 		}
 		return pushDelay
@@ -79,7 +81,7 @@ func TestPushesHaveNoCeilingOnceSearchesHaveGone(t *testing.T) {
 	var pushes pushCeiling
 	now := time.Now()
 	for range lastingSteps {
-		pushes.endStep(time.Second, intakeStep, false, now)
+		pushes.endStep(time.Second, throttleStep, false, now)
 	}
 	require.NotNil(t, pushes.begin(now.Add(searchesGone)))
 	require.Nil(t, pushes.begin(now.Add(2*searchesGone)))

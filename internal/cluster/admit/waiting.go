@@ -151,7 +151,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
 	if need.Begins && q.intake.delay != nil {
-		q.intake.observe(q.intake.delay(), now)
+		q.intake.observe(now)
 	}
 	if need.Work > 0 {
 		q.countOpen(t.account, 1, now)
