@@ -35,6 +35,8 @@ type openDefinition struct {
 	indent int
 	// hadBody and hadEnd say that a } and the keyword end have come at its level.
 	hadBody, hadEnd bool
+	// angles counts the < of type arguments that are open there, in TypeScript.
+	angles int
 	// endsWithKeyword marks a class of Objective-C, which lasts until @end.
 	endsWithKeyword bool
 }
@@ -156,9 +158,26 @@ func (w *extentWalk) isPast(d *openDefinition, here level) bool {
 	case Go:
 		// Only after these does a newline end a statement.
 		return w.previous.kind == ';' || w.startsLine && isAnyOf(w.previous.kind, word, literal, ')', ']', '}')
+	case JavaScript:
+		if w.isPastScriptBody(d) {
+			return true
+		}
 	}
-	endsListItem := w.previous.kind == ',' && (d.hadBody || w.isAtDefinition())
+	endsListItem := w.previous.kind == ',' && w.kind != '>' && d.angles == 0 && (d.hadBody || w.isAtDefinition())
 	return w.previous.kind == ';' || endsListItem || isDedented && !w.continuesStatement()
+}
+
+// isPastScriptBody reports a statement after the body of a definition in JavaScript, however it is indented.
+// It counts the angle brackets, since TypeScript has braces and commas within those.
+func (w *extentWalk) isPastScriptBody(d *openDefinition) bool {
+	switch {
+	case w.kind == '<' && w.previous.kind == word && w.previous.end == w.start, w.kind == '<' && w.previous.kind == '=':
+		d.angles++
+	case w.kind == '>':
+		d.angles = max(d.angles-1, 0)
+	}
+	continuesHeader := w.is("extends") || w.is("implements")
+	return d.angles == 0 && w.previous.kind == '}' && w.startsLine && isAnyOf(w.kind, word, ';') && !continuesHeader
 }
 
 // isPastDeclaration is isPast for the languages in which a newline ends nothing.

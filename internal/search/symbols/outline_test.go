@@ -36,6 +36,7 @@ func TestOutline(t *testing.T) {
 			JavaScript, "const api = {\n  get() {\n  },\n  n: 1,\n}\nfunction f<\n  T,\n>(): { a: T } {\n  const g = () =>\n    1\n  g()\n}\ntype U =\n  | A\n  | B\nrun()",
 			"api:1-5 api.get:2-3 f:6-12 f.g:9-10 U:13-15",
 		},
+		{JavaScript, "function f<T extends {}>(): Map<A, T> {\n}\n  run()", "f:1-2"},
 		{Component, "<script>\nfunction a() {\n}\n</script>\n<p>\n</p>", "a:2-3"},
 		{
 			Ruby, "class Cart\n  TEXT = <<~X\n    a\n  X\n  def save!\n  rescue\n  end\nprivate\n  def b; end\nend\nrun",
