@@ -39,8 +39,6 @@ type file struct {
 	text        []byte
 	definitions []segment.Definition
 	large       *largeText
-	// possibleCode is mayUse's buffer.
-	possibleCode []byte
 	// blocksRead counts the reads into the text buffer, for all blobs.
 	blocksRead int
 

@@ -14,15 +14,11 @@ import (
 )
 
 // A uses: term is planned and probed as its whole word is, and its truth says only whether the content has that word.
-// Where the comments and strings are isn't stored. The blocks that have the word often show that it is only in comments.
-// Any other file is read whole and lexed, once for each grammar of the locations that are asked about.
+// Where the comments and strings are isn't stored. So a file that has the word is read whole, and lexed up to
+// the first use, once for each grammar of the locations that are asked about.
 
-const (
-	// stepsToLex is what lexing a byte counts as, in steps of a matcher. Real code takes 1 to 4 ns.
-	stepsToLex = 3
-	// A block of over mostStripped bytes is one long line, which isn't worth a copy without its comment.
-	mostStripped = 64 << 10
-)
+// stepsToLex is what lexing a byte counts as, in steps of a matcher. Real code takes 2 to 4 ns.
+const stepsToLex = 3
 
 // usesKnown evaluates a uses: term without reading content.
 func (f *file) usesKnown(term int, grammar symbols.Grammar) query.Tri {
@@ -40,46 +36,20 @@ func (f *file) verifyUses(term int, grammar symbols.Grammar, on *account) query.
 	if f.usesKnown(term, grammar) != query.Maybe || f.verify(term, on) != query.Yes {
 		return f.usesKnown(term, grammar)
 	}
-	holds := f.mayUse(term, grammar, on) && f.uses(term, grammar, on)
+	f.readBy(segment.GrammarsOf(grammar))
+	// Which copy has a grammar's definitions depends on private pushes too. So the text counts even if it is at hand.
+	f.read(wholeText)
+	on.countVerified(f.text)
+	holds := false
+	for range f.usesOf(f.patterns[term].usedNames, grammar, on) {
+		holds = true
+		break
+	}
 	if f.err != nil {
 		return query.Maybe
 	}
 	f.symbols[term].settle(grammar, holds)
 	return tri(holds)
-}
-
-// mayUse reads the blocks that may have the word, until one has it outside what is surely a comment.
-func (f *file) mayUse(term int, grammar symbols.Grammar, on *account) bool {
-	return slices.ContainsFunc(f.cursors.term(term).Blocks(f.doc), func(block uint32) bool {
-		if !f.readAndCount(block, on) || len(f.text) > mostStripped {
-			return true
-		}
-		f.possibleCode = symbols.AppendPossibleCode(f.possibleCode[:0], grammar, f.text, f.firstLineRead() == 1)
-		on.countSteps(len(f.text))
-		return on.matches(on.matcher(term), f.possibleCode)
-	})
-}
-
-// uses lexes the whole text, up to the first use.
-func (f *file) uses(term int, grammar symbols.Grammar, on *account) bool {
-	f.readBy(segment.GrammarsOf(grammar))
-	if !f.readAndCount(wholeText, on) {
-		return false
-	}
-	for range f.usesOf(f.patterns[term].usedNames, grammar, on) {
-		return true
-	}
-	return false
-}
-
-// readAndCount is readToVerify, but counts a text that is at hand too. Whether it is
-// depends on which copy has a grammar's definitions, and private pushes have a part in that.
-func (f *file) readAndCount(block uint32, on *account) bool {
-	if f.err == nil {
-		f.read(block)
-		on.countVerified(f.text)
-	}
-	return f.err == nil
 }
 
 // usesOf yields those in the text buffer, which must be the whole text. It ends early if the request must stop.
