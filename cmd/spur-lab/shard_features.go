@@ -7,7 +7,7 @@ import (
 )
 
 func shardFeaturesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "features", Short: "Time pages, counts, symbol: and file views of some common names, over HTTP", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "features", Short: "Time pages, counts, symbol:, uses: and file views of some common names, over HTTP", Args: cobra.NoArgs}
 	var server target
 	server.addFlags(cmd)
 	privateRepos := cmd.Flags().Int("private-repos", 0, "first give one user the private forks, and so many empty private repositories")

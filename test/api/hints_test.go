@@ -159,6 +159,7 @@ func pastedCode(w *world) {
 	w.suggests(`Could not allocate 15721 pages repo:@/r`, "values", `/Could not allocate .+ pages/ repo:@/r`, "r/a.go:3")
 	w.finds(w.advice(`unknown user alice in the group`).Suggestion, "r/a.go:4")
 	w.suggests(`type:symbol f`, "symbol:", `symbol:f`, "r/a.go:1")
+	w.suggests(`symbol:Child.f`, "inherits", `symbol:f`, "r/a.go:1")
 	w.suggests(`symbol:total lang:lua`, "no definitions in Lua", `total lang:lua`, "r/c.lua:1")
 
 	var answer struct {

@@ -20,6 +20,7 @@ func TestWhatPeopleMeant(t *testing.T) {
 		"a declaration's phrase ends with its name":     declarationsEndWithTheirNames,
 		"real logs and places lead to their source":     pastesLeadToTheirSource,
 		"a type goes before its aliases":                majorKindsFirst,
+		"an error that a manual quotes":                 quotedErrorsLeadToTheirSource,
 		"qualified names":                               qualifiedNames,
 		"pasted frames lead to their functions":         framesLeadToFunctions,
 		"the best lines are shown":                      bestLinesAreShown,
@@ -69,6 +70,8 @@ func pastesLeadToTheirSource(w *world) {
 	tree := files{
 		"shop/cart.go": "package shop\ntype Cart struct{}\nfunc (c *Cart) Add(n int) {}\n",
 		"log.go":       "log.Error(\"Checkout has failed\")\nlog.Errorf(\"Could not allocate %d pages\", n)\nfmt.Errorf(\"failed to load the basket: %w\", err)\n",
+		"app.py":       "raise RuntimeError('Working outside of a basket.')\n",
+		"parse.go":     "fmt.Errorf(\"reading orders from %s: %w\", name, err)\nfmt.Errorf(\"%s:%d: unrecognized article: %s\", file, line, word)\n",
 	}
 	w.push("r", tree)
 	w.push("out-of-scope", tree)
@@ -84,6 +87,10 @@ func pastesLeadToTheirSource(w *world) {
 		{`level=error ts=12:00:01 msg="Checkout has failed" user=ann`, "r/log.go:1", false},
 		{`{"level":"error","msg":"Could not allocate 12 pages"}`, "r/log.go:2", true},
 		{`Error: failed to load the basket: open /var/b.db: no such file or directory`, "r/log.go:3", true},
+		{`RuntimeError: Working outside of a basket.`, "r/app.py:1", false},
+		{`Error: reading orders from spool: Orders:12: unrecognized article: foo`, "r/parse.go:2", false},
+		{`Error: reading orders from spool: Orders:12: some library's complaint: foo`, "r/parse.go:1", true},
+		{`BigCart.Add`, "r/shop/cart.go:3", true},
 	} {
 		var answer struct {
 			Suggestion string `json:"suggestion"`
@@ -99,6 +106,16 @@ func pastesLeadToTheirSource(w *world) {
 			w.finds(answer.Suggestion, c.want)
 		}
 	}
+}
+
+func quotedErrorsLeadToTheirSource(w *world) {
+	const pasted = "RuntimeError: Working outside of a basket."
+	w.push("r", files{"app.py": "message = '''\nWorking outside of a basket.\n'''\n", "docs/errors.md": pasted + "\n"})
+	w.push("whole", files{"a.py": "print('" + pasted + "')\n"})
+	var answer advice
+	require.NoError(w, json.Unmarshal(w.lastLine("search", pasted+" repo:@/r"), &answer))
+	w.finds(answer.Suggestion, "r/app.py:2", "r/docs/errors.md:1")
+	require.Empty(w, w.search(pasted+" org:@").Hint, "a source has all of it")
 }
 
 func majorKindsFirst(w *world) {

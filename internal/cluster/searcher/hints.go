@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/query"
@@ -21,7 +22,7 @@ const reposToRecall = 1000
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
 func (j *job) advise(ctx context.Context, empty bool) advice.Advice {
-	return j.adviseWith(ctx, empty, false)
+	return j.adviseWith(ctx, advice.Facts{Empty: empty})
 }
 
 // advisePage is advise for a page, whose first hit shows whether any file has the query's words in a row.
@@ -31,16 +32,21 @@ func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 		given.Sure, given.Fallback = false, ""
 		return given
 	}
-	lacksPhrase := len(p.hits) > 0 && scan.ClassOf(p.hits[0].Key) > rank.Phrase
-	return p.adviseWith(ctx, p.results == 0, lacksPhrase)
+	facts := advice.Facts{Empty: p.results == 0}
+	if len(p.hits) > 0 {
+		role := scan.RoleOf(p.hits[0].Key)
+		facts.LacksPhrase = scan.ClassOf(p.hits[0].Key) > rank.Phrase
+		facts.LacksSource = role == locations.Document || role == locations.Test
+	}
+	return p.adviseWith(ctx, facts)
 }
 
-func (j *job) adviseWith(ctx context.Context, empty, lacksPhrase bool) advice.Advice {
-	given := advice.For(j.query, advice.Facts{
-		Empty: empty, LacksPhrase: lacksPhrase, Obstacles: j.gaps.obstacles, Absent: j.begin.Absent,
-		Readable: func(names []query.Term) []bool { return j.readable(ctx, names) },
-		Called:   func(name string) []string { return j.called(ctx, name) },
-	})
+// adviseWith takes the facts that the hits give, and adds the rest.
+func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice {
+	facts.Obstacles, facts.Absent = j.gaps.obstacles, j.begin.Absent
+	facts.Readable = func(names []query.Term) []bool { return j.readable(ctx, names) }
+	facts.Called = func(name string) []string { return j.called(ctx, name) }
+	given := advice.For(j.query, facts)
 	if j.gaps.outOfBudget {
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
 	}

@@ -116,3 +116,8 @@ func (w *window) entry(bound key) key {
 
 // ClassOf returns the class in a hit's key.
 func ClassOf(key []byte) rank.Class { return Rank(binary.BigEndian.Uint16(key)).class() }
+
+// RoleOf returns the role in a hit's key.
+func RoleOf(key []byte) locations.Role {
+	return locations.Role(Rank(binary.BigEndian.Uint16(key)).tier() / locations.Standings)
+}

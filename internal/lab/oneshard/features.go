@@ -101,6 +101,7 @@ func (t *featureTimes) useAll(ctx context.Context, server *client.Client, name s
 	}
 	features := []feature{
 		{"symbol:", search("symbol:"+name, "")},
+		{"uses:", search("uses:"+name, "")},
 		{"repo:", search(name+" repo:"+first.Repo, "")},
 		{"a count", func() error {
 			_, err := server.Count(ctx, api.CountRequest{Query: name})

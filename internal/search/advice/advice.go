@@ -32,6 +32,8 @@ type Facts struct {
 	Empty bool
 	// LacksPhrase means that it found something, but no file that has the query's words in a row.
 	LacksPhrase bool
+	// LacksSource means that its best file is a document or a test.
+	LacksSource bool
 	// Obstacles are those that an empty search found in its scope.
 	Obstacles query.Obstacles
 	// Absent indexes the Repo and Org terms that name nothing that the caller can read.
@@ -84,7 +86,7 @@ var tokenRules = []func(r *review, i int) *finding{
 	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions,
 	foreignQualifier, regexFlags, wrongPath, excludedWord,
 	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, missingSlashes, misleadingRegex, pastedPath,
-	fuzzyMark, pastedRepo,
+	fuzzyMark, pastedRepo, inheritedName,
 }
 
 // queryRules look at how terms are combined.
@@ -155,7 +157,7 @@ func (r *review) pasted(passage query.Passage) *finding {
 		f = pastedRecord(text)
 	}
 	if f == nil && len(passage.Words()) > 1 {
-		f = pastedMessage(text, notFoundAsTyped)
+		f = pastedMessage(text, r.phrasePlace())
 	}
 	return f
 }

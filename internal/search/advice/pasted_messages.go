@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -13,7 +14,6 @@ import (
 // A message from a log has values where its source has %d, {name} or " + n + ".
 
 const (
-	logStamp = `(?:\d+[/:-]\d[\d/:.,TZ+-]{3,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error))`
 	// leastFixed is how many letters must remain of a message without its values, or the suggestion would find anything.
 	leastFixed = 8
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
@@ -23,8 +23,6 @@ const (
 )
 
 var (
-	// logPrefix is what a logging library puts before a message: a time, a level or an exception, with threads and loggers in brackets.
-	logPrefix = regexp.MustCompile(`^(?:\[?` + logStamp + `\]?:? +)(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|-) +)*`)
 	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
 	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
 		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,}|[a-z]+(?:[_-][a-z]+)*[_-][a-z]*\d[\w-]*)\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
@@ -38,38 +36,67 @@ var (
 	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
 )
 
-// pastedMessage finds a message with values in it. lacksPhrase says that no result has it as it stands.
-func pastedMessage(text string, lacksPhrase bool) *finding {
-	if strings.Count(text, " ") < 2 || !lacksPhrase && !strings.ContainsAny(text, "0123456789\"'`/") {
+// phrasePlace says which files have a query's words in a row.
+type phrasePlace uint8
+
+const (
+	nowhere       phrasePlace = iota
+	outsideSource             // Manuals and tests quote a message as it is printed.
+	inSource
+)
+
+func (f Facts) phrasePlace() phrasePlace {
+	switch {
+	case f.Empty || f.LacksPhrase:
+		return nowhere
+	case f.LacksSource:
+		return outsideSource
+	}
+	return inSource
+}
+
+// pastedMessage finds a message with values in it, a prefix before it, or layers. phrase says where it was found as it stands.
+func pastedMessage(text string, phrase phrasePlace) *finding {
+	if strings.Count(text, " ") < 2 || phrase != nowhere && !strings.ContainsAny(text, "0123456789\"'`/:") {
 		return nil
 	}
-	message := lineBreaks.ReplaceAllString(logPrefix.ReplaceAllString(text, ""), " ")
-	if !readsAsMessage(message) {
+	message, isDecorated := undecorated(text)
+	if !readsAsMessage(message, isDecorated) {
 		return nil
 	}
 	hint := "That looks like a message with values in it, which its source doesn't have."
-	suggestion := withoutValues(message)
+	suggestion, fallback, layers := withoutValues(message), partsOf(message), layersOf(message)
 	switch {
+	case phrase == inSource:
+	case len(layers) > 1 && strings.Count(message, ": ") > 1: // One string seldom has so many parts.
+		innermost := len(layers) - 1
+		hint = "That looks like an error that wraps others, each from another place in the source."
+		suggestion, fallback = anyLayer(layers[innermost:]), anyLayer(layers[:innermost])
 	case suggestion != "":
-	case !lacksPhrase:
-		return nil
-	case logPrefix.MatchString(text):
-		hint, suggestion = "That looks like a line of a log, whose time and level are in no source.", query.Quote(message)
-	default:
+	case isDecorated && countLetters(message) >= leastFixed:
+		hint = "That looks like a message with a prefix, such as a time, a level or a class, which its source doesn't have."
+		suggestion, fallback = query.Quote(message), cmp.Or(fallback, withAnyWordAsValue(message))
+	case phrase == nowhere:
 		hint, suggestion = "No file has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
 	}
-	if suggestion == "" {
+	switch {
+	case suggestion == "":
 		return nil
-	}
-	if !lacksPhrase {
+	case phrase == inSource:
 		return found(evident, hint, edit{text: suggestion})
 	}
-	f := found(sure, hint, edit{text: suggestion})
-	clause := firstClause(message)
-	if clause != "" && clause != message {
-		f.fallback = query.Quote(clause)
+	return &finding{confidence: sure, hint: hint, edits: []edit{{text: suggestion}}, fallback: fallback}
+}
+
+// partsOf returns a query for the parts of a message that was put together from several strings, or "".
+func partsOf(message string) string {
+	if layers := layersOf(message); len(layers) > 0 && layers[0] != message {
+		return anyLayer(layers)
 	}
-	return f
+	if clause := firstClause(message); clause != "" && clause != strings.TrimRight(message, ".!") {
+		return query.Quote(clause)
+	}
+	return ""
 }
 
 // pastedRecord finds a line of a log that has fields, in JSON or as key=value. Only its message is in the source.
@@ -83,20 +110,19 @@ func pastedRecord(text string) *finding {
 		return nil
 	}
 	f := found(sure, "That looks like a line of a log, whose source has only its message.", edit{text: query.Quote(message)})
-	withValues := pastedMessage(message, true)
+	withValues := pastedMessage(message, nowhere)
 	if withValues != nil {
 		f.fallback = withValues.edits[0].text
 	}
 	return f
 }
 
-// firstClause returns the first words in a row that are enough to search for, or "". An error often wraps
-// others, as in "loading a: open b: no such file", and only the first is likely to be from the caller's own code.
+// firstClause returns the first words in a row that are enough to search for, or "".
 func firstClause(message string) string {
 	for _, fixed := range plainValue.Split(message, -1) {
 		for _, clause := range clauseBreak.Split(fixed, -1) {
 			clause = strings.TrimSpace(clause)
-			if len(strings.Fields(clause)) >= leastClauseWords && countLetters(clause) >= leastClauseLetters {
+			if len(strings.Fields(clause)) >= leastClauseWords && countLetters(clause) >= leastClauseLetters && !systemError.MatchString(clause) {
 				return clause
 			}
 		}
@@ -104,9 +130,9 @@ func firstClause(message string) string {
 	return ""
 }
 
-// readsAsMessage tells a sentence from code, and from a few keywords.
-func readsAsMessage(text string) bool {
-	if twoTerms.MatchString(text) {
+// readsAsMessage tells a sentence from code, and from a few keywords. isDecorated says that it came with the prefix of one.
+func readsAsMessage(text string, isDecorated bool) bool {
+	if !isDecorated && twoTerms.MatchString(text) {
 		return false
 	}
 	words := strings.Fields(plainValue.ReplaceAllString(text, ""))
@@ -121,7 +147,7 @@ func readsAsMessage(text string) bool {
 	isCapitalized := text != "" && unicode.IsUpper([]rune(text)[0])
 	isSentence = isSentence || hasValue && plain > 2 || isCapitalized && (hasValue || plain >= query.SentenceLength)
 	isCode := codeMarks.MatchString(text) || plain < query.SentenceLength && weakCodeMarks.MatchString(text)
-	return isSentence && plain >= 2 && 2*plain >= len(words) && !isCode
+	return (isSentence && plain >= 2 || isDecorated && len(words) >= 2) && 2*plain >= len(words) && !isCode
 }
 
 // isPlainWord reports whether a word has only letters and apostrophes, besides the punctuation around it.
@@ -141,8 +167,12 @@ func withoutValues(message string) string {
 
 // withAnyWordAsValue returns a regex with a choice for each word that may be the value.
 func withAnyWordAsValue(message string) string {
+	return regexOfChoices(guessesAtValue(message, leastFixed))
+}
+
+// guessesAtValue returns those choices, if they keep so many letters.
+func guessesAtValue(message string, leastLetters int) (choices []string) {
 	words := strings.Split(message, " ")
-	var choices []string
 	// Values tend to come last.
 	for i, word := range slices.Backward(words) {
 		core := query.CoreOf(word)
@@ -154,14 +184,11 @@ func withAnyWordAsValue(message string) string {
 		at := strings.LastIndex(word, value)
 		before := strings.Join(append(slices.Clone(words[max(i-guessContext, 0):i]), word[:at]), " ")
 		after := strings.Join(append([]string{word[at+len(value):]}, words[i+1:min(i+1+guessContext, len(words))]...), " ")
-		if countLetters(before+after) >= leastFixed {
+		if countLetters(before+after) >= leastLetters {
 			choices = append(choices, withGaps([]string{before, after}, `\W.*`))
 		}
 	}
-	if len(choices) == 0 {
-		return ""
-	}
-	return "/" + strings.Join(choices, "|") + "/"
+	return choices
 }
 
 // withGaps writes the text around a message's values as a regex, with gap for each value inside it. A value at the end

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -182,5 +183,9 @@ func definitionOf(cause, name, ending string) *finding {
 	if ending != "" && ending == asValue(ending) {
 		term += " path:**/" + ending
 	}
-	return &finding{confidence: sure, hint: cause + " symbol: finds the definition.", edits: []edit{{text: term}}}
+	f := found(sure, cause+" symbol: finds the definition.", edit{text: term})
+	if qualified := query.SplitName(name); qualified != nil && unicode.IsUpper([]rune(qualified.Owner)[0]) {
+		f.fallback = "symbol:" + qualified.Name // A type may inherit it.
+	}
+	return f
 }

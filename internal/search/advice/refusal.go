@@ -41,6 +41,9 @@ type refusal struct {
 
 // finding has the likeliest way past the fault, or no edit at all.
 func (p refusal) finding() *finding {
+	if f := p.pastedError(); f != nil {
+		return f
+	}
 	t := p.Token
 	var remedy edit
 	switch p.Cause {
@@ -111,7 +114,7 @@ func (p refusal) danglingOperator(t query.Token) edit {
 
 // missingValue closes the gap in "lang: go". Where no value follows, or a sentence comes before, the qualifier is taken for text.
 func (p refusal) missingValue(t query.Token) edit {
-	isInSentence := p.neighbour(t, -1).IsWord() && p.neighbour(t, -2).IsWord() && readsAsMessage(p.src[:t.At])
+	isInSentence := p.neighbour(t, -1).IsWord() && p.neighbour(t, -2).IsWord() && readsAsMessage(p.src[:t.At], false)
 	next := p.neighbour(t, 1)
 	if t.Form == query.Bare && next.IsText() && !isInSentence {
 		return edit{t.End, next.At, ""}

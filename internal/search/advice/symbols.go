@@ -34,6 +34,21 @@ func languageWithoutDefinitions(r *review, i int) *finding {
 	return nil
 }
 
+// inheritedName finds a qualified name that may be defined under another owner.
+func inheritedName(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !t.IsSymbol() {
+		return nil
+	}
+	term := r.Terms[r.termOf(t)]
+	if term.Qualified == nil || !term.Positive {
+		return nil
+	}
+	hint := fmt.Sprintf("symbol: finds %[1]s only if %[2]s itself defines it. If %[2]s inherits or imports it, the name alone finds it.",
+		brief(term.Qualified.Name), brief(term.Qualified.Owner))
+	return found(guess, hint, edit{t.ValueAt, t.End, asValue(term.Qualified.Name)})
+}
+
 // languagesOf returns those that a lang: term or a path: such as *.lua allows.
 func languagesOf(term query.Term) []string {
 	switch {

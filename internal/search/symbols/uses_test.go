@@ -1,6 +1,8 @@
 package symbols
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -96,4 +98,24 @@ func TestUsesDoesNotLexPastTheLastOccurrence(t *testing.T) {
 		require.Zero(t, start)
 	}
 	require.Less(t, total, len(text)/10)
+}
+
+func TestSkimmingLosesNoNameOfRandomTexts(t *testing.T) {
+	pieces := []string{
+		"\n", "\n", "\n", "\n", "\n//", "\n/*", "\n#", " ", "//", "/*", "*/", "/", "*", "#", `"`, `"""`, "'", "'''", "`", `\`, "{", "}", "(", ")", "$", "${", `\(`,
+		` f"`, ` f"""`, ` R"(`, `)"`, ` r#"`, `"#`, `$"`, `$@"`, "<", "a>", "</", ":", "!", ".", "1", "\n#if 0", "\n#endif", "\n#define", "#!/", "<<A", "\nA\n", "<?", "?", "%", "#{",
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5000 {
+		var text []byte
+		for i := range 2 + random.IntN(12) {
+			text = append(text, pieces[random.IntN(len(pieces))]...)
+			if random.IntN(3) == 0 {
+				text = fmt.Appendf(text, "n%dx", i)
+			}
+		}
+		for g := C; g <= Component; g++ {
+			checkInvariants(t, g, text)
+		}
+	}
 }
