@@ -27,6 +27,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -34,6 +35,7 @@ var (
 	repos      = flag.String("repos", "", "checkouts to measure, with commas between them, each in a folder OWNER/NAME")
 	clickCount = flag.Int("clicks", 300, "clicks to sample in each")
 	server     = flag.String("server", "", "a running cluster to push to, whose admin token is in SPUR_TOKEN")
+	showAny    = flag.Bool("any", false, "list the answers for any name, which no oracle judges")
 	showMisses = flag.Bool("misses", false, "list the clicks whose first answer is wrong")
 )
 
@@ -46,6 +48,8 @@ type click struct {
 	// Truth has each right answer, as path:line.
 	Truth []string
 }
+
+var oracles = map[symbols.Grammar]func(t *testing.T, root string, files []contract.File) []click{symbols.Go: goClicks, symbols.Python: pythonClicks}
 
 // checkout is a folder, of which only some parts may count.
 type checkout struct {
@@ -72,9 +76,11 @@ func TestClicksFindTrueDefinitions(t *testing.T) {
 	}
 	for _, c := range all {
 		t.Run(c.name, func(t *testing.T) {
-			oracle := pythonClicks
-			if slices.ContainsFunc(files[c.name], func(f contract.File) bool { return f.Path == "go.mod" }) {
-				oracle = goClicks
+			names, grammar := allNames(files[c.name])
+			t.Logf("%-14s %v", "any name", measureAny(t, reader, c.name, names))
+			oracle := oracles[grammar]
+			if oracle == nil {
+				return
 			}
 			scores := measure(t, reader, c.name, oracle(t, c.root, files[c.name]))
 			for _, kind := range slices.Sorted(maps.Keys(scores)) {
@@ -100,11 +106,12 @@ func (c checkout) read(t *testing.T) (files []contract.File) {
 	root := os.DirFS(c.root)
 	for _, part := range c.parts {
 		require.NoError(t, fs.WalkDir(root, part, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() || !slices.Contains([]string{".go", ".mod", ".py", ".pyi"}, filepath.Ext(path)) {
+			if err != nil || !entry.Type().IsRegular() || strings.HasPrefix(path, ".git/") {
 				return err
 			}
 			text, err := fs.ReadFile(root, path)
-			if utf8.Valid(text) && !bytes.HasPrefix(text, []byte("\uFEFF")) { // Otherwise an oracle's offsets wouldn't be Spur's.
+			isPlain := utf8.Valid(text) && !bytes.ContainsAny(text, "\x00\uFEFF") // Otherwise an oracle's offsets wouldn't be Spur's.
+			if isPlain && (entry.Name() == "go.mod" || grammarOf(path, text) != symbols.None) {
 				files = append(files, contract.File{Path: path, Content: string(text)})
 			}
 			return err
@@ -113,18 +120,26 @@ func (c checkout) read(t *testing.T) (files []contract.File) {
 	return files
 }
 
+func sample(clicks []click) []click {
+	random := rand.New(rand.NewPCG(1, 1))
+	random.Shuffle(len(clicks), func(i, j int) { clicks[i], clicks[j] = clicks[j], clicks[i] })
+	return clicks[:min(len(clicks), *clickCount)]
+}
+
+func (c click) send(t *testing.T, reader *client.Client, repo string) (*api.DefinitionList, time.Duration) {
+	began := time.Now()
+	answer, err := reader.Definitions(t.Context(), repo, c.Path, "", api.Click{Line: c.Line, Offset: c.Offset, TimeoutMS: api.MaxTimeoutMS})
+	require.NoError(t, err, "%+v", c)
+	return answer, time.Since(began)
+}
+
 // measure makes an even sample of the clicks, and scores the answers by kind.
 func measure(t *testing.T, reader *client.Client, repo string, clicks []click) map[string]*score {
 	t.Logf("the oracle knows %d uses", len(clicks))
 	require.NotEmpty(t, clicks)
-	random := rand.New(rand.NewPCG(1, 1))
-	random.Shuffle(len(clicks), func(i, j int) { clicks[i], clicks[j] = clicks[j], clicks[i] })
 	scores := map[string]*score{}
-	for _, c := range clicks[:min(len(clicks), *clickCount)] {
-		began := time.Now()
-		answer, err := reader.Definitions(t.Context(), repo, c.Path, "", api.Click{Line: c.Line, Offset: c.Offset, TimeoutMS: api.MaxTimeoutMS})
-		took := time.Since(began)
-		require.NoError(t, err, "%+v", c)
+	for _, c := range sample(clicks) {
+		answer, took := c.send(t, reader, repo)
 		var places []string
 		for _, d := range answer.Definitions {
 			places = append(places, strings.TrimPrefix(fmt.Sprintf("%s/%s:%d", d.Repo, d.Path, d.Line), repo+"/"))
@@ -172,10 +187,14 @@ func (s *score) add(index int, sure bool, took time.Duration) {
 func (s *score) percent(count int) float64 { return 100 * float64(count) / float64(len(s.times)) }
 
 func (s *score) String() string {
-	slices.Sort(s.times)
-	quantile := func(percent int) time.Duration {
-		return s.times[len(s.times)*percent/100].Round(100 * time.Microsecond)
+	return fmt.Sprintf("%5d clicks, first %5.1f%%, in three %5.1f%%, sure %5.1f%%, sure but wrong %.1f%%, %s",
+		len(s.times), s.percent(s.first), s.percent(s.firstThree), s.percent(s.sure), s.percent(s.sureButWrong), quantiles(s.times))
+}
+
+func quantiles(times []time.Duration) string {
+	slices.Sort(times)
+	at := func(percent int) time.Duration {
+		return times[(len(times)-1)*percent/100].Round(100 * time.Microsecond)
 	}
-	return fmt.Sprintf("%5d clicks, first %5.1f%%, in three %5.1f%%, sure %5.1f%%, sure but wrong %.1f%%, p50 %v, p99 %v",
-		len(s.times), s.percent(s.first), s.percent(s.firstThree), s.percent(s.sure), s.percent(s.sureButWrong), quantile(50), quantile(99))
+	return fmt.Sprintf("p50 %v, p99 %v, most %v", at(50), at(99), at(100))
 }

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/store/tree"
 )
 
 func (s *Server) outline(c *call) error {
@@ -13,7 +15,7 @@ func (s *Server) outline(c *call) error {
 	if err != nil {
 		return err
 	}
-	outline, err := s.cfg.Searcher.Outline(c.r.Context(), c.who.Credentials(), v.sourceFile())
+	outline, err := s.cfg.Searcher.Outline(c.r.Context(), c.who.Credentials(), s.sourceFile(v))
 	if err != nil {
 		return v.explainMissingShard(err)
 	}
@@ -43,7 +45,7 @@ func (s *Server) definitions(c *call) error {
 	if err := cmp.Or(p.err, click.Normalize()); err != nil {
 		return err
 	}
-	list, err := s.cfg.Searcher.Definitions(c.r.Context(), c.who.Credentials(), v.sourceFile(), click)
+	list, err := s.cfg.Searcher.Definitions(c.r.Context(), c.who.Credentials(), s.sourceFile(v), click)
 	if err != nil {
 		return v.explainMissingShard(err)
 	}
@@ -54,8 +56,14 @@ func (s *Server) definitions(c *call) error {
 	return c.answer(list)
 }
 
-func (v *view) sourceFile() searcher.SourceFile {
+func (s *Server) sourceFile(v *view) searcher.SourceFile {
 	return searcher.SourceFile{
 		Point: v.Point(), Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Path: v.path, Blob: v.file.Blob, Attributes: v.file.Attributes,
+		InTree: func(ctx context.Context, read func(tree.Tree) error) error {
+			if err := s.readTree(ctx, v, read); err != nil {
+				return unreadableTree(err)
+			}
+			return nil
+		},
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"net/url"
 	"slices"
 	"strings"
@@ -56,10 +57,11 @@ func placesOf(list api.DefinitionList) (places []string) {
 	return places
 }
 
-// watchedShards lets a test count the searches and leave a shard out.
+// watchedShards lets a test count the shards that are searched, and leave a shard out.
 type watchedShards struct {
 	fanout.Shards
-	searches atomic.Int64
+	// searched has a bit for each shard.
+	searched atomic.Uint64
 	down     atomic.Pointer[uint32]
 }
 
@@ -74,7 +76,9 @@ func (w *watchedShards) isDown(shard uint32) bool {
 }
 
 func (w *watchedShards) Search(ctx context.Context, req *wire.SearchRequest, patience fanout.Patience) (*fanout.Found, fanout.Verdict) {
-	w.searches.Add(1)
+	for _, shard := range req.Shards {
+		w.searched.Or(1 << shard)
+	}
 	req = proto.CloneOf(req)
 	req.Shards = slices.DeleteFunc(req.Shards, w.isDown)
 	return w.Shards.Search(ctx, req, patience)
@@ -196,11 +200,14 @@ func TestAClickCountsEachMissingShardOnce(t *testing.T) {
 	}
 }
 
-func TestAClickThatItsFileAnswersSearchesNothingAndIsRecorded(t *testing.T) {
+func TestANearbyClickSearchesOnlyItsPackagesShardsAndIsRecorded(t *testing.T) {
 	c, shards, token := startFollowing(t)
 	r := c.ok(token, "GET definitions?repo=o/r&path=main.go&line=6&offset=1&timeout_ms=10000", "")
 	require.Equal(t, []string{"o/r@c2/main.go:3"}, placesOf(as[api.DefinitionList](c.cluster, r)))
-	require.Zero(t, shards.searches.Load())
+	require.Zero(t, shards.searched.Load())
+	c.pushTexts(dev, "d1", "go.mod", "module example.com/o/r\n", "main.go", callsMain, "cli/cli.go", "package cli\nfunc Main() {}\n", "a", "a", "b", "b")
+	require.True(t, c.click(token, onMain+dev).Sure)
+	require.Equal(t, 1, bits.OnesCount64(shards.searched.Load()))
 
 	entry, one := c.entryOf(r), new(int64(1))
 	require.Equal(t, []any{"definitions", "u1", audit.Detail{Repo: "o/r", Path: "main.go", Query: "cli", Results: one}}, []any{entry.Action, entry.User, entry.Detail})

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -72,17 +71,11 @@ func (j *job) describeIDs(ctx context.Context, ids []uint32) (all []*wire.RepoNa
 	return all, nil
 }
 
-// partOfAnswer is a PageOutput for one of several pages that make an answer, in which a missing shard counts once.
-type partOfAnswer interface{ noteMissing(shards *roaring.Bitmap) }
-
 // answer returns what follows the results that have been delivered.
 func (p *page) answer() (resp *api.SearchResponse, err error) {
 	resp = &api.SearchResponse{Commits: p.commits, WebURLs: p.webURLs}
 	for _, repo := range p.begin.Named {
 		resp.Commits[repo.Name] = repo.Commit
-	}
-	if part, isPart := p.out.(partOfAnswer); isPart {
-		part.noteMissing(p.gaps.missing)
 	}
 	more := len(p.hits) > p.given
 	if more {

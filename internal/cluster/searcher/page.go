@@ -2,9 +2,13 @@ package searcher
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -37,6 +41,19 @@ type page struct {
 
 // Search answers a request whose defaults are filled in. It writes the results to out, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
+	return s.searchFor(ctx, who, req, out, nil)
+}
+
+// largerAnswer is what a page shares with an answer that is made of several.
+type largerAnswer struct {
+	// among, unless nil, has every blob that can match. Only their shards are asked.
+	among []blob.ID
+	// missing gets the shards that the page lacks.
+	missing *roaring.Bitmap
+}
+
+// searchFor is Search for a part of a larger answer, unless that is nil.
+func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput, whole *largerAnswer) (*api.SearchResponse, error) {
 	began := time.Now()
 	if ahead := begunIn(ctx); ahead != nil {
 		began = ahead.asked
@@ -71,6 +88,9 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err := p.resume(cursor); err != nil {
 		return nil, err
 	}
+	if whole != nil && whole.among != nil {
+		p.keepHoldersOf(whole.among)
+	}
 	p.frontier = newFrontier(req.Limit, p.shards, cursor.After)
 	p.giveUp(p.gaps.missing)
 	if err := p.gatherConfirmed(); err != nil {
@@ -88,6 +108,10 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err != nil {
 		return nil, err
 	}
+	if whole != nil {
+		whole.missing.Or(p.gaps.missing)
+		return resp, nil
+	}
 	advice := p.advisePage(ctx, req.Cursor == "")
 	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure
 	resp.SuggestionFallback = advice.Fallback
@@ -95,6 +119,14 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		resp.Stats.Work = new(p.workDone())
 	}
 	return resp, nil
+}
+
+func (p *page) keepHoldersOf(blobs []blob.ID) {
+	holders := roaring.New()
+	for _, id := range blobs {
+		holders.Add(p.begin.Cluster.Serving().ShardOf(id))
+	}
+	p.shards = slices.DeleteFunc(slices.Clone(p.shards), func(shard uint32) bool { return !holders.Contains(shard) })
 }
 
 // needOfPage returns what a search reserves in the queue for its first step.

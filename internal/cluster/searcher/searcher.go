@@ -65,7 +65,7 @@ type Searcher struct {
 	slowLog *rate.Limiter
 	// ahead limits the calls of BeginAhead.
 	ahead *rate.Limiter
-	rooms sourceRooms
+	rooms []sourceRoom
 }
 
 // New returns a Searcher.

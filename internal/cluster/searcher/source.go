@@ -9,12 +9,13 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// usualSourceMemory is what an outline or a click takes at first, and mostSourceMemory what it may have.
-	usualSourceMemory, mostSourceMemory = 4 << 20, 64 << 20
+	// pagesMemory is for the hits of all the searches of a click.
+	pagesMemory = 1 << 20
 	// symbolMemory is the most that a definition takes while an outline is made.
 	symbolMemory = 200
 	// sourceByteWork is for going through a byte of text a few times with the lexer.
@@ -23,7 +24,7 @@ const (
 
 const searchInstead = "Search it with symbol: and path:."
 
-// errTooMuchText says that a file is over api.MaxSourceBytes, or that a request has used up mostSourceMemory.
+// errTooMuchText says that a file is over api.MaxSourceBytes, or that a request has had all the memory that it may.
 var errTooMuchText = errors.New("too much text to follow names in")
 
 // SourceFile is a file in a repository or a ref, at its commit at a snapshot.
@@ -32,15 +33,22 @@ type SourceFile struct {
 	Repo, Commit, Path string
 	Blob               blob.ID
 	Attributes         linguist.Attributes
+	// InTree calls read with the tree of that commit.
+	InTree func(ctx context.Context, read func(tree.Tree) error) error
 }
 
-// sourceRooms has the memory for files that the gateway parses. It is apart from the queue's, which their searches and reads need.
-// A request takes usualSourceMemory of the first room, and if it outgrows that, all the rest that it may have from the second.
-// So none that holds a part of a room waits for more of it, and requests can't wait for each other in a circle.
-type sourceRooms struct{ usual, large *admit.Queue }
+// sourceRoom has memory for the files that the gateway parses. It is apart from the queue's, which their searches and reads need.
+// A request takes one share of the first room, and of each next one as it outgrows what it has. So none that holds a part of
+// a room waits for more of it, and requests can't wait for each other in a circle.
+type sourceRoom struct {
+	*admit.Queue
+	share int
+}
 
-func newSourceRooms() sourceRooms {
-	return sourceRooms{usual: admit.NewRoom(32 * usualSourceMemory), large: admit.NewRoom(2 * mostSourceMemory)}
+// newSourceRooms gives a request up to 4, 16 and 64 MiB, of 256 MiB in all. A file takes about 25 times its size.
+func newSourceRooms() []sourceRoom {
+	room := func(share, places int) sourceRoom { return sourceRoom{admit.NewRoom(int64(share * places)), share} }
+	return []sourceRoom{room(4<<20, 16), room(12<<20, 8), room(48<<20, 2)}
 }
 
 // sourceReader reads whole files for one request, and has their memory and their parsing admitted. Its caller must call leave.
@@ -58,7 +66,7 @@ type sourceReader struct {
 
 // open returns the text and the language of the file that a request names. A binary file has no text.
 func (r *sourceReader) open(file SourceFile) (text []byte, language string, err error) {
-	if err := r.enter(r.rooms.usual, usualSourceMemory); err != nil {
+	if err := r.hold(pagesMemory); err != nil {
 		return nil, "", err
 	}
 	text, err = r.read(file.Blob)
@@ -73,8 +81,7 @@ func (r *sourceReader) open(file SourceFile) (text []byte, language string, err 
 }
 
 func (r *sourceReader) read(id blob.ID) (text []byte, err error) {
-	timeout := max(time.Until(r.deadline), leastRound)
-	err = r.readText(r.ctx, r.who, Text{Point: r.at, Blob: id}, timeout, func(piece *wire.Found) error {
+	err = r.readText(r.ctx, r.who, Text{Point: r.at, Blob: id}, r.timeLeft(), func(piece *wire.Found) error {
 		if piece.Oversized || len(text)+len(piece.Text) > api.MaxSourceBytes {
 			return errTooMuchText
 		}
@@ -89,29 +96,28 @@ func (r *sourceReader) read(id blob.ID) (text []byte, err error) {
 
 // hold returns once the request may use more memory, to its end.
 func (r *sourceReader) hold(memory int) error {
-	needed := r.memory + memory
-	if needed > mostSourceMemory {
-		return errTooMuchText
+	needed, rooms := r.memory+memory, 0
+	for shares := 0; shares < needed; rooms++ {
+		if rooms == len(r.rooms) {
+			return errTooMuchText
+		}
+		shares += r.rooms[rooms].share
 	}
-	if r.memory <= usualSourceMemory && needed > usualSourceMemory {
-		if err := r.enter(r.rooms.large, mostSourceMemory-usualSourceMemory); err != nil {
+	for _, room := range r.rooms[len(r.tickets):rooms] {
+		ticket, err := r.await(room.Queue, admit.Need{Memory: int64(room.share)})
+		if err != nil {
 			return err
 		}
+		r.tickets = append(r.tickets, ticket)
 	}
 	r.memory = needed
 	return nil
 }
 
-func (r *sourceReader) enter(room *admit.Queue, memory int64) error {
-	ticket, err := r.await(room, admit.Need{Memory: memory})
-	if err == nil {
-		r.tickets = append(r.tickets, ticket)
-	}
-	return err
-}
+func (r *sourceReader) timeLeft() time.Duration { return max(time.Until(r.deadline), leastRound) }
 
 func (r *sourceReader) await(queue *admit.Queue, need admit.Need) (*admit.Ticket, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(r.deadline), leastRound))
+	ctx, cancel := context.WithTimeout(r.ctx, r.timeLeft())
 	defer cancel()
 	return queue.Enter(ctx, admit.CallerOf(r.who), need)
 }

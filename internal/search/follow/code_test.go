@@ -2,6 +2,7 @@ package follow
 
 import (
 	"bytes"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ type memoryCode struct {
 	files    []File
 	texts    map[File][]byte
 	searches []Query
+	home     string
 	held     int
 }
 
@@ -37,6 +39,20 @@ func (c *memoryCode) add(name, text string) File {
 func (c *memoryCode) Read(file File) []byte { return c.texts[file] }
 func (c *memoryCode) Work(_ int, do func()) { do() }
 
+func (c *memoryCode) Locate(path string) (File, bool) {
+	i := slices.IndexFunc(c.files, func(file File) bool { return file.Repo == c.home && file.Path == path })
+	if i < 0 {
+		return File{}, false
+	}
+	return c.files[i], true
+}
+
+// click forgets the earlier searches, and finds the name at an offset of a file.
+func (c *memoryCode) click(file File, offset int) Answer {
+	c.home, c.searches = file.Repo, nil
+	return Find(c, file, c.texts[file], At(offset))
+}
+
 func (c *memoryCode) Hold(memory int) bool {
 	c.held += memory
 	return true
@@ -49,7 +65,8 @@ func (c *memoryCode) Search(q Query) (hits []Hit, more bool) {
 	paths := regexp.MustCompile(q.Paths)
 	for _, file := range c.files {
 		hasLanguage := q.Languages == "" || slices.Contains(strings.Split(q.Languages, ","), file.Language)
-		if (file.Repo == q.Repo) == q.Elsewhere || !hasLanguage || !paths.MatchString(file.Path) {
+		isInFolder := q.Folder == "" || path.Dir(file.Path) == q.Folder
+		if (file.Repo == q.Repo) == q.Elsewhere || !isInFolder || !hasLanguage || !paths.MatchString(file.Path) {
 			continue
 		}
 		if lines := c.matchingLines(q, file); len(lines) > 0 || q.Name+q.Lines == "" {

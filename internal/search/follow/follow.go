@@ -19,6 +19,8 @@ import (
 type Code interface {
 	// Search returns the first files that match, and whether there are more.
 	Search(Query) (hits []Hit, more bool)
+	// Locate returns the file at a path of the click's repository, without its language. It is far cheaper than a search.
+	Locate(path string) (file File, exists bool)
 	// Read returns a file's decoded text, or nil.
 	Read(File) []byte
 	// Work calls do, which goes a few times through a text of so many bytes, once it is the caller's turn.

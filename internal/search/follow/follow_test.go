@@ -58,8 +58,7 @@ func parseMarks(t testing.TB, all string) *markedCode {
 func (c *markedCode) check(t *testing.T) {
 	require.NotEmpty(t, c.clicks)
 	for _, click := range c.clicks {
-		c.searches = nil
-		answer := Find(c, click.file, c.texts[click.file], At(click.offset))
+		answer := c.click(click.file, click.offset)
 		about := fmt.Sprintf("‹%s› at %s", click.label, placeOf(click.file, 1+strings.Count(string(c.texts[click.file][:click.offset]), "\n")))
 		if click.label == "" {
 			assert.Empty(t, answer.Definitions, about)
@@ -112,7 +111,7 @@ const «typed»save: Saver | null = find();
 	code.check(t)
 	var names []string
 	for _, click := range code.clicks {
-		names = append(names, Find(code, click.file, code.texts[click.file], At(click.offset)).Name)
+		names = append(names, code.click(click.file, click.offset).Name)
 	}
 	require.Equal(t, []string{"save!", "save", "save", "save"}, names)
 }
@@ -165,7 +164,7 @@ func FuzzFind(f *testing.F) {
 		const clicks = 40
 		names := slices.Collect(symbols.Names(symbols.GrammarOf(file.Language), code.texts[file]))
 		for i := 0; i < len(names); i += 1 + len(names)/clicks {
-			answer := Find(code, file, code.texts[file], At(names[i].Start))
+			answer := code.click(file, names[i].Start)
 			lines := strings.Split(string(code.texts[file]), "\n")
 			for _, d := range answer.Definitions {
 				require.Contains(t, lines[d.Number-1], d.Text)

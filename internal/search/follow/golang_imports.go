@@ -81,7 +81,7 @@ func (g goRules) inFolder(r *resolver, q Query, folder string, withTests bool) [
 	if owner == "" {
 		q.Owner = asOwner(path.Base(folder)) // That leaves out methods, which might fill the page.
 	}
-	q.Paths = filesIn(folder)
+	q.Folder = path.Clean(folder)
 	hits, _ := r.search(q)
 	found := r.declaredIn(g.worthReading(hits, owner, withTests), q.Name, ownedBy(owner))
 	slices.SortStableFunc(found, func(a, b target) int { return count(a.in.needsTags) - count(b.in.needsTags) })
@@ -123,26 +123,72 @@ func (g goRules) inModule(r *resolver, s *source, m *module, name string) []targ
 	if folder, isOwn := g.ownFolder(r, s, m.path); isOwn {
 		return g.inFolder(r, q, folder, false)
 	}
-	host, _, _ := strings.Cut(m.path, "/")
-	isStandard := !strings.Contains(host, ".")
-	anywhere := func(q Query) []target {
-		// The standard library is in src, and a vendored package has its whole path too.
-		q.Paths = `(^|/)(src|vendor)/` + literally(m.path) + `/[^/]+$`
-		hits, _ := r.search(q)
-		return r.declaredIn(r.inFirstRepo(g.worthReading(hits, "", false)), name, ownedBy(""))
-	}
+	// The standard library is in src, and a vendored package has its whole path too.
 	return firstFound(
-		func() []target { return anywhere(q) },
+		func() []target {
+			root, modulePath := goModuleOf(r, s)
+			if modulePath == "std" || modulePath == "cmd" {
+				return g.inFolder(r, q, "src/"+m.path, false)
+			}
+			if isStandard(m.path) {
+				return nil
+			}
+			return g.inFolder(r, q, root+"vendor/"+m.path, false)
+		},
 		func() []target {
 			repo, folder := goRepoOf(m.path)
-			if own, _ := api.SplitLongName(r.home); isStandard || limits.CheckRepoName(repo) != nil || strings.EqualFold(repo, own) {
+			if own, _ := api.SplitLongName(r.home); isStandard(m.path) || limits.CheckRepoName(repo) != nil || strings.EqualFold(repo, own) {
 				return nil
 			}
 			named := q
 			named.Repo = repo
 			return g.inFolder(r, named, folder, false)
 		},
-		func() []target { return anywhere(r.elsewhere(q)) })
+		func() []target {
+			q.Paths = `^(src|vendor)/` + literally(m.path) + `/[^/]+$`
+			hits, _ := r.search(r.elsewhere(q))
+			return r.declaredIn(r.inFirstRepo(g.worthReading(hits, "", false)), name, ownedBy(""))
+		})
+}
+
+// isStandard reports whether an import path names no host.
+func isStandard(importPath string) bool {
+	host, _, _ := strings.Cut(importPath, "/")
+	return !strings.Contains(host, ".")
+}
+
+var goModuleLine = regexp.MustCompile(`(?m)^module\s+"?([^\s"]+)`)
+
+// modulePathIn returns the path that a go.mod file, or a line of one, gives its module, or "".
+func modulePathIn(text []byte) string {
+	const head = 4096
+	if found := goModuleLine.FindSubmatch(text[:min(len(text), head)]); found != nil {
+		return string(found[1])
+	}
+	return ""
+}
+
+// goModuleOf returns the folder and the path of the module that a file is in. Both are empty if it has none.
+func goModuleOf(r *resolver, s *source) (root, modulePath string) {
+	if s.Repo != r.home {
+		around := best(goModules(r, s.Repo), func(hit Hit) int { return len(hit.Path) * count(strings.HasPrefix(s.Path, folderOf(hit.Path))) })
+		if len(around) == 0 {
+			return "", ""
+		}
+		return folderOf(around[0].Path), modulePathIn([]byte(around[0].Lines[0].Text))
+	}
+	for _, folder := range foldersAround(s.Path) {
+		if found := r.locate(folder + "go.mod"); len(found) > 0 {
+			return folder, modulePathIn(r.read(found[0].File))
+		}
+	}
+	return "", ""
+}
+
+// goModules returns a repository's go.mod files, each with its module's line.
+func goModules(r *resolver, repo string) []Hit {
+	hits, _ := r.search(Query{Repo: repo, Paths: `(^|/)go\.mod$`, Lines: `^module\s`})
+	return slices.DeleteFunc(hits, func(hit Hit) bool { return len(hit.Lines) == 0 })
 }
 
 // goRepoOf splits host/owner/name/v2/folder into the repository and the folder.
@@ -160,17 +206,20 @@ func goRepoOf(importPath string) (repo, folder string) {
 
 // ownFolder returns the folder of an import path that is in the file's own repository, by its go.mod files or else by its name.
 func (goRules) ownFolder(r *resolver, s *source, importPath string) (folder string, isOwn bool) {
-	hits, _ := r.search(Query{Repo: s.Repo, Paths: `(^|/)go\.mod$`, Lines: `^module\s`})
+	root, ownPath := goModuleOf(r, s)
+	if rest, isWithin := strings.CutPrefix(importPath+"/", ownPath+"/"); isWithin {
+		return root + rest, true
+	}
+	if isStandard(importPath) {
+		return "", false
+	}
 	longest, nearest := 0, 0
-	for _, hit := range hits {
-		for _, line := range hit.Lines {
-			fields := append(strings.Fields(line.Text), "", "")
-			modulePath := strings.Trim(fields[1], `"`)
-			rest, isWithin := strings.CutPrefix(importPath+"/", modulePath+"/")
-			nearness := sharedFolders(hit.Path, s.Path)
-			if isWithin && (len(modulePath) > longest || len(modulePath) == longest && nearness > nearest) {
-				folder, longest, nearest = folderOf(hit.Path)+rest, len(modulePath), nearness
-			}
+	for _, hit := range goModules(r, s.Repo) {
+		modulePath := modulePathIn([]byte(hit.Lines[0].Text))
+		rest, isWithin := strings.CutPrefix(importPath+"/", modulePath+"/")
+		nearness := sharedFolders(hit.Path, s.Path)
+		if isWithin && (len(modulePath) > longest || len(modulePath) == longest && nearness > nearest) {
+			folder, longest, nearest = folderOf(hit.Path)+rest, len(modulePath), nearness
 		}
 	}
 	if longest > 0 {

@@ -24,7 +24,9 @@ type click struct {
 func (r *resolver) describe(c *click, s *source, at int) {
 	r.steps = 0
 	if c.isMember {
-		c.from = r.valueOf(s, at-1, 0).module
+		if !r.leftOut { // Otherwise an import that wasn't followed may pass for a module.
+			c.from = r.valueOf(s, at-1, 0).module
+		}
 		if s.closes(at - 1) { // as in cart().total
 			c.qualifier = s.spelling(s.partner(at-1) - 1)
 		}
@@ -57,7 +59,7 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	}
 	add := func(hits []Hit) {
 		for _, hit := range hits {
-			if hit.File == s.File && len(own) > 0 {
+			if hit.fullName() == s.fullName() && len(own) > 0 {
 				continue
 			}
 			for _, line := range hit.Lines {
@@ -81,7 +83,7 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	if c.from != nil && c.from.lastPart() != "" {
 		// Namesakes in other modules are known to be wrong.
 		around = surroundingsOf(s, []*module{c.from})
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return around.fit(other.File) == 0 || other.File == s.File })
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return around.fit(other.File) == 0 || other.fullName() == s.fullName() })
 	}
 	ranked = rank(candidates, around, c)
 	if c.importedBy != nil {

@@ -1,8 +1,10 @@
 package follow
 
 import (
+	"cmp"
 	"path"
-	"regexp"
+	"slices"
+	"strings"
 )
 
 // declareJavaScriptImports reads import, export and require.
@@ -65,26 +67,20 @@ func readImportClause(s *source, first, end int, m *module) {
 	}
 }
 
-const javaScriptEndings = `\.([cm]?[jt]sx?|d\.ts|vue|svelte)$`
-
-var javaScriptEnding = regexp.MustCompile(javaScriptEndings)
+// javaScriptEndings are what an import may leave out of a path, in the order in which they are tried.
+var javaScriptEndings = strings.Fields(".ts .tsx .js .jsx .mts .mjs .cts .cjs .vue .svelte .d.ts /index.ts /index.tsx /index.js /index.jsx /index.d.ts")
 
 // inJavaScriptFile finds a name in the file that a relative import names. The module itself stands for its default export.
 func inJavaScriptFile(r *resolver, s *source, m *module, name string) []target {
-	// TypeScript imports a.ts as a.js.
-	stem := javaScriptEnding.ReplaceAllString(path.Join("/", folderOf(s.Path), m.path), "")
-	if stem == "/" {
-		stem = "/index"
+	stem, endings := cmp.Or(path.Join("/", folderOf(s.Path), m.path)[1:], "index"), javaScriptEndings
+	if given := path.Ext(stem); slices.Contains(endings, given) { // TypeScript imports a.ts as a.js.
+		stem, endings = strings.TrimSuffix(stem, given), append([]string{given}, endings...)
 	}
-	hits, _ := r.search(Query{Repo: s.Repo, Paths: "^" + literally(stem[1:]) + "(/index)?" + javaScriptEndings})
-	const longestPath = 1 << 16
-	shortest := best(hits, func(hit Hit) int { return longestPath - len(hit.Path) })
-	for _, file := range r.open(shortest) {
-		if found := exportedBy(r, file, name); len(found) > 0 {
-			return found
-		}
+	files := r.open(r.firstFile(s.Repo, stem, endings...))
+	if len(files) == 0 {
+		return nil
 	}
-	return nil
+	return exportedBy(r, files[0], name)
 }
 
 func exportedBy(r *resolver, file *source, name string) []target {

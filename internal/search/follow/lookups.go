@@ -2,14 +2,17 @@ package follow
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // What one click may take. journal/following-names.md has what real ones do. Past these, the name's definitions are guessed.
 const (
 	mostSearches = 12
-	mostFiles    = 16
+	mostFiles    = 24
+	mostPaths    = 512
 	// mostSteps counts the names and types that are looked at. It ends every cycle.
 	mostSteps = 200
 	// A step goes through a file's declarations, so it counts once more for each declarationsPerStep of the largest file.
@@ -30,13 +33,19 @@ type resolver struct {
 	home                 string
 	mayLeave, wouldLeave bool
 	pages                map[Query]page
-	sources              map[File]*source
+	texts                map[fileName][]byte
+	paths                map[string][]Hit
+	sources              map[fileName]*source
 	steps, stepSize      int
 	// following holds the declarations whose meaning is being worked out.
 	following map[*declaration]bool
 	// leftOut says that some candidates weren't read, and isDoubtful that some step had to choose.
 	leftOut, isDoubtful bool
 }
+
+type fileName struct{ repo, path string }
+
+func (f File) fullName() fileName { return fileName{f.Repo, f.Path} }
 
 // page is the answer to a Query.
 type page struct {
@@ -45,7 +54,10 @@ type page struct {
 }
 
 func newResolver(code Code, home string) *resolver {
-	return &resolver{code: code, home: home, pages: map[Query]page{}, sources: map[File]*source{}, following: map[*declaration]bool{}}
+	return &resolver{
+		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{},
+		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{},
+	}
 }
 
 // mayStep counts a step, and reports whether it is within the limit.
@@ -77,10 +89,46 @@ func (r *resolver) searchAnyway(q Query) (hits []Hit, more bool) {
 	return slices.Clone(p.hits), p.more
 }
 
+// firstFile returns the first file that a repository has, of those at a stem with one of some endings. The list is empty if it has none.
+func (r *resolver) firstFile(repo, stem string, endings ...string) []Hit {
+	find := r.locate
+	if repo != r.home {
+		hits, _ := r.search(Query{Repo: repo, Paths: "^" + literally(stem) + "(" + strings.ReplaceAll(literally(strings.Join(endings, " ")), " ", "|") + ")$"})
+		find = func(path string) []Hit { return best(hits, func(hit Hit) int { return count(hit.Path == path) }) }
+	}
+	for _, ending := range endings {
+		if found := find(stem + ending); len(found) > 0 {
+			return found
+		}
+	}
+	return nil
+}
+
+func (r *resolver) locate(path string) []Hit {
+	found, isKnown := r.paths[path]
+	if isKnown || len(r.paths) >= mostPaths {
+		return found
+	}
+	if file, exists := r.code.Locate(path); exists {
+		found = []Hit{{File: file}}
+	}
+	r.paths[path] = found
+	return found
+}
+
+func (r *resolver) read(file File) []byte {
+	text, isKnown := r.texts[file.fullName()]
+	if !isKnown {
+		text = r.code.Read(file)
+		r.texts[file.fullName()] = text
+	}
+	return text
+}
+
 // parse reads a text in a language that has a grammar.
 func (r *resolver) parse(file File, text []byte) *source {
 	s := &source{File: file, language: languageOf(file), defaultExport: none}
-	r.sources[file] = s
+	r.sources[file.fullName()] = s
 	grammar := symbols.GrammarOf(file.Language)
 	count := 0
 	r.code.Work(len(text), func() { count = countTokens(grammar, text) })
@@ -98,14 +146,20 @@ func (r *resolver) parse(file File, text []byte) *source {
 // open reads the first few files of some hits.
 func (r *resolver) open(hits []Hit) (opened []*source) {
 	for i, hit := range hits {
-		s := r.sources[hit.File]
+		s := r.sources[hit.fullName()]
 		switch {
 		case s != nil:
 			opened = append(opened, s)
-		case i >= filesPerName || len(r.sources) >= mostFiles:
+		case i >= filesPerName || len(r.texts) >= mostFiles:
 			r.leftOut = true
-		case languageOf(hit.File) != nil:
-			opened = append(opened, r.parse(hit.File, r.code.Read(hit.File)))
+		default:
+			text := r.read(hit.File)
+			if hit.Language == "" {
+				hit.Language = linguist.NewFile(text).Classify(hit.Path).Language
+			}
+			if languageOf(hit.File) != nil {
+				opened = append(opened, r.parse(hit.File, text))
+			}
 		}
 	}
 	return opened

@@ -98,10 +98,10 @@ func (a surroundings) search(run func(Query) ([]Hit, bool), q Query) (hits []Hit
 	if !more {
 		return hits, false
 	}
-	q.Paths = filesIn(folderOf(a.Path))
+	q.Folder = path.Dir(a.Path)
 	near, _ := run(q)
 	if len(a.modules) > 0 {
-		q.Paths = a.importedPaths()
+		q.Folder, q.Paths = "", a.importedPaths()
 		imported, _ := run(q)
 		near = append(near, imported...)
 	}

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"path"
 	"regexp"
 	"slices"
@@ -131,16 +132,24 @@ const usualRoots = `(^|(^|/)(src|[lL]ib|site-packages)/)`
 func (p pythonRules) filesOf(r *resolver, s *source, m *module) []*source {
 	name := strings.TrimLeft(m.path, ".")
 	file := strings.ReplaceAll(name, ".", "/")
-	var hits []Hit
-	if dots := len(m.path) - len(name); dots > 0 {
-		file = path.Join("/", folderOf(s.Path), strings.Repeat("../", dots-1), file)
-		if file == "/" {
-			file = "/__init__"
-		}
-		hits, _ = r.search(Query{Repo: s.Repo, Paths: "^" + literally(file[1:]) + pythonEndings})
-	} else {
-		hits = p.underRoots(r, s, file)
+	moduleAt := func(stem string) []Hit {
+		return r.firstFile(s.Repo, stem, ".py", "/__init__.py", ".pyx", ".pyi", "/__init__.pyi")
 	}
+	if dots := len(m.path) - len(name); dots > 0 {
+		stem := path.Join("/", folderOf(s.Path), strings.Repeat("../", dots-1), file)
+		return r.open(moduleAt(cmp.Or(stem[1:], "__init__")))
+	}
+	if s.Repo == r.home { // The likeliest roots take no search.
+		for _, root := range append(foldersAround(s.Path), "src/", "lib/") {
+			if len(r.locate(root+"__init__.py")) > 0 && root != "" {
+				continue
+			}
+			if found := moduleAt(root + file); len(found) > 0 {
+				return r.open(found)
+			}
+		}
+	}
+	hits := p.underRoots(r, s, file)
 	// The source goes before its stub, whose name is longer.
 	slices.SortStableFunc(hits, func(a, b Hit) int { return len(path.Ext(a.Path)) - len(path.Ext(b.Path)) })
 	return r.open(hits[:min(len(hits), 1)])

@@ -16,8 +16,8 @@ type Query struct {
 	Elsewhere bool
 	// Languages has Linguist's names, with commas between them.
 	Languages string
-	// Paths is a regex.
-	Paths string
+	// Paths is a regex. Folder asks for the files that are directly in one, which is "." at the top.
+	Paths, Folder string
 	// A file must have a definition of Name in Owner, as symbol: finds them, or else a line that the regex Lines matches.
 	Name, Owner, Lines string
 }
@@ -43,6 +43,9 @@ func (q Query) String() string {
 	}
 	if q.Paths != "" {
 		terms = append(terms, "path:"+slashed(q.Paths))
+	}
+	if q.Folder != "" {
+		terms = append(terms, "path:"+slashed("^"+literally(strings.TrimPrefix(q.Folder+"/", "./"))+"[^/]+$"))
 	}
 	var contents []string
 	switch {
@@ -80,8 +83,15 @@ func folderOf(file string) string {
 	return folder
 }
 
-// filesIn returns a regex for the paths that are directly in a folder.
-func filesIn(folder string) string { return "^" + literally(folder) + "[^/]+$" }
+// foldersAround returns a path's folder, as folderOf does, and then each that is further up.
+func foldersAround(file string) (folders []string) {
+	const deepest = 16
+	for file != "" && len(folders) < deepest {
+		file = folderOf(strings.TrimSuffix(file, "/"))
+		folders = append(folders, file)
+	}
+	return folders
+}
 
 var plainName = regexp.MustCompile(`^[\pL_][\pL\d_]*$`)
 
