@@ -45,7 +45,7 @@ type sourceRoom struct {
 	share int
 }
 
-// newSourceRooms gives a request up to 4, 16 and 64 MiB, of 256 MiB in all. A file takes about 25 times its size.
+// newSourceRooms gives a request up to 4, 16 and 64 MiB, of 256 MiB in all. A file takes about 20 times its size.
 func newSourceRooms() []sourceRoom {
 	room := func(share, places int) sourceRoom { return sourceRoom{admit.NewRoom(int64(share * places)), share} }
 	return []sourceRoom{room(4<<20, 16), room(12<<20, 8), room(48<<20, 2)}

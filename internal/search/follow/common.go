@@ -166,12 +166,17 @@ func (*commonRules) endOfValue(s *source, at int) int {
 
 func (*commonRules) valueOf(*resolver, *source, int) (value, bool) { return value{}, false }
 
-// key resolves Ruby's @name.
+// key resolves Ruby's @name, and the name in "Cart { name: … }".
 func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
-	if !c.assignmentsDeclare || !isInstanceVariable(s, at) {
+	switch brace := s.around(at); {
+	case c.assignmentsDeclare && isInstanceVariable(s, at):
+		return r.member(r.self(s, at), s.spelling(at)), true
+	case s.kind(brace) != '{' || !s.isAny(at-1, '{', ',') || s.kind(at+1) != ':':
 		return nil, false
+	case s.kind(brace-1) == word:
+		return r.member(r.valueOf(s, brace-1, 0), s.spelling(at)), true
 	}
-	return r.member(r.self(s, at), s.spelling(at)), true
+	return nil, true
 }
 
 func isInstanceVariable(s *source, name int) bool {

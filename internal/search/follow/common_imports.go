@@ -3,7 +3,6 @@ package follow
 import (
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -94,12 +93,7 @@ func declareUsings(s *source) {
 func isShared(d *declaration) bool { return d.isAtTop() || d.owner != "" }
 
 // outermost drops members, such as constructors, if some of the targets are at the top of their files.
-func outermost(targets []target) []target {
-	if !slices.ContainsFunc(targets, target.isAtTop) {
-		return targets
-	}
-	return slices.DeleteFunc(targets, func(t target) bool { return !t.isAtTop() })
-}
+func outermost(targets []target) []target { return preferring(targets, target.isAtTop) }
 
 // inModule asks symbol: for the name in the module's last part, and takes the files whose paths fit the most parts.
 func (c *commonRules) inModule(r *resolver, s *source, m *module, name string) []target {

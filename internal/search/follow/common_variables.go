@@ -259,17 +259,6 @@ func (v *variableReader) readParameters(opener int) {
 	}
 }
 
-// endOfParameter returns the next comma that isn't among a type's arguments.
-func (v *variableReader) endOfParameter(first int) int {
-	angle := none
-	return v.until(first, func(i int) bool {
-		if v.kind(i) == '<' && i > angle {
-			angle = v.otherAngle(i)
-		}
-		return v.kind(i) == ',' && i > angle
-	})
-}
-
 // nameBefore returns the f of "f(" and "f<T>(".
 func (v *variableReader) nameBefore(opener int) int {
 	if v.kind(opener-1) == '>' {

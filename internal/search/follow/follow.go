@@ -84,7 +84,7 @@ func Find(code Code, file File, text []byte, place Place) Answer {
 		answer.Definitions = definitionsOf(targets)
 		answer.More = r.leftOut
 		answer.Sure = len(answer.Definitions) == 1 && !r.leftOut && !r.isDoubtful
-	} else if clicked.isMember || !s.builtins[clicked.name] {
+	} else if (clicked.isMember || !s.builtins[clicked.name]) && !s.namesPackage(at) {
 		r.describe(&clicked, s, at)
 		answer.Definitions, answer.More = r.guess(s, clicked)
 	}

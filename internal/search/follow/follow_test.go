@@ -149,6 +149,14 @@ package z;
 class Use { ‹builder›Builder b; }`).check(t)
 }
 
+func TestAFileOfImportsAloneIsReadToItsEnd(t *testing.T) {
+	parseMarks(t, "-- o/r/shop/__init__.py\n"+strings.Repeat("from .other import A as A\n", 500)+`from .cart import Cart as Cart
+-- o/r/shop/cart.py
+class «cart»Cart: pass
+-- o/r/main.py
+from shop import ‹cart›Cart`).check(t)
+}
+
 var extensions = []string{"go", "py", "ts", "java", "kt", "scala", "cs", "c", "rs", "swift", "php", "rb", "sh", "vue"}
 
 func FuzzFind(f *testing.F) {

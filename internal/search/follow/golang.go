@@ -228,9 +228,11 @@ func (g *goReader) readMember(owner *declaration, first int) {
 	}
 	switch {
 	case g.startsLine(after) || g.isAny(after, '}', ';', literal):
-		field := g.declareMember(last, variable, owner)
-		field.typed, field.isAlsoUse = first, true
 		owner.bases = append(owner.bases, last)
+		if g.is(g.around(first)-1, "struct") {
+			field := g.declareMember(last, variable, owner)
+			field.typed, field.isAlsoUse = first, true
+		}
 	case g.kind(first+1) == '(':
 		g.declareMember(first, function, owner).typed = first + 1
 		g.readSignature(first+1, visibility{})

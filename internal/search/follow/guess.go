@@ -40,6 +40,16 @@ func (r *resolver) describe(c *click, s *source, at int) {
 	}
 }
 
+// namesPackage reports whether a token is a part of an import's path before the last, or of a package's name. Those have no definitions.
+func (s *source) namesPackage(at int) bool {
+	first := at
+	for s.isMember(first) {
+		first--
+	}
+	keyword := first - 1 - count(s.is(first-1, "static"))
+	return s.is(keyword, "package", "namespace") || s.is(keyword, "import", "use", "using") && s.isMember(at+1)
+}
+
 // candidate is a definition of a name that the click may mean.
 type candidate struct {
 	Definition
@@ -80,16 +90,30 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 		add(hits)
 		more = more || moreElsewhere
 	}
-	if c.from != nil && c.from.lastPart() != "" {
-		// Namesakes in other modules are known to be wrong.
-		around = surroundingsOf(s, []*module{c.from})
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return around.fit(other.File) == 0 || other.fullName() == s.fullName() })
+	if c.from != nil {
+		return rankInModule(s, candidates, c), more
 	}
-	ranked = rank(candidates, around, c)
-	if c.importedBy != nil {
-		ranked = append(ranked, target{s, c.importedBy}.definition())
+	return rank(candidates, around, c), more
+}
+
+// rankInModule puts first the candidates whose paths fit the name's module. A namesake in another module is right only if that
+// one passes it on. So those of this repository are offered after the name's import, and without an import they are left out.
+func rankInModule(s *source, candidates []candidate, c click) []Definition {
+	around := surroundingsOf(s, []*module{c.from})
+	var fitting, namesakes []candidate
+	for _, other := range candidates {
+		switch {
+		case other.fullName() == s.fullName():
+		case around.fit(other.File) > 0 || c.from.lastPart() == "" && other.Repo == s.Repo:
+			fitting = append(fitting, other)
+		case other.Repo == s.Repo:
+			namesakes = append(namesakes, other)
+		}
 	}
-	return ranked, more
+	if c.importedBy == nil {
+		return rank(fitting, around, c)
+	}
+	return slices.Concat(rank(fitting, around, c), []Definition{target{s, c.importedBy}.definition()}, rank(namesakes, around, c))
 }
 
 // rank puts the likeliest candidate first. Those that are alike stay in the order of the search that found them.

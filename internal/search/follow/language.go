@@ -20,6 +20,8 @@ type language struct {
 	impliesSelf bool
 	// reopensTypes says that a type may have members in any file of its repository.
 	reopensTypes bool
+	// overloads says that a field and several methods may share a name.
+	overloads bool
 	// sees is the furthest ring whose definitions a file can use by their bare names.
 	sees ring
 	// fieldLine is a regex for a line that defines a member which symbol: doesn't know. NAME stands for its name.
@@ -97,7 +99,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Java: {
 		rules:  &commonRules{imports: dottedImports("import"), typesComeFirst: true},
-		family: onTheJVM, sees: importedFile, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "abstract assert case catch class default enum extends final finally implements import instanceof " +
 			"interface new null package private protected public static switch synchronized throw throws try volatile"),
 		builtins:  wordsOf("Integer Object Override String boolean byte char double float int long short var void"),
@@ -105,7 +107,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Kotlin: {
 		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var")},
-		family: onTheJVM, sees: importedFile, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "as catch class fun import in interface is null object override package private throw try val var when"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit it"),
 		fieldLine: keywordField,
@@ -119,7 +121,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.CSharp: {
 		rules:  &commonRules{imports: declareUsings, typesComeFirst: true},
-		family: "C#", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
+		family: "C#", sees: thisRepo, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
 		keywords: wordsOf(commonKeywords + "as await case catch class const enum finally foreach goto in interface internal is namespace new null out " +
 			"override private protected public readonly ref static struct switch throw try typeof using"),
 		builtins:  wordsOf("bool byte char double float int long object string var void"),
@@ -135,7 +137,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Rust: {
 		rules:  &commonRules{imports: dottedImports("use"), declarers: wordsOf("let"), shadows: true},
-		family: "Rust", sees: importedFile, reopensTypes: true, selves: wordsOf("self Self"),
+		family: "Rust", sees: importedFile, overloads: true, reopensTypes: true, selves: wordsOf("self Self"),
 		keywords: wordsOf(commonKeywords + "_ as async const dyn enum fn impl in let loop match mod move mut pub ref static struct trait type unsafe use where"),
 		builtins: wordsOf("Box Err None Ok Option Result Some String Vec bool char crate f32 f64 i8 i16 i32 i64 isize str super " +
 			"u8 u16 u32 u64 usize"),
@@ -153,7 +155,7 @@ var languages = map[symbols.Grammar]*language{
 		rules:  &commonRules{imports: dottedImports("use"), assignmentsDeclare: true},
 		family: "PHP", sees: thisRepo, selves: wordsOf("$this self static"), supers: wordsOf("parent"),
 		keywords: wordsOf(commonKeywords + "as case catch class const echo extends fn foreach function implements instanceof interface namespace new " +
-			"null private protected public readonly switch throw trait try use"),
+			"null private protected public readonly static switch throw trait try use"),
 		builtins:  wordsOf("array bool empty float int isset mixed string unset void"),
 		fieldLine: `^\s*(public|protected)\s[^(=]*\$NAME\b`,
 	},

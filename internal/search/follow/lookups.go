@@ -23,8 +23,8 @@ const (
 	filesPerName = 6
 )
 
-// A token takes at most tokenMemory bytes, with its share of the declarations. It takes as long as tokenWork bytes of text do.
-const tokenMemory, tokenWork = 128, 12
+// A token and a declaration take at most so many bytes. A token takes as long as tokenWork bytes of text do.
+const tokenMemory, declarationMemory, tokenWork = 64, 256, 12
 
 // resolver holds what one click has looked up, so that nothing is asked for twice.
 type resolver struct {
@@ -125,20 +125,26 @@ func (r *resolver) read(file File) []byte {
 	return text
 }
 
-// parse reads a text in a language that has a grammar.
+// parse reads a text in a language that has a grammar. It takes memory for the declarations of a usual file, and
+// starts again with more for one that is nearly all declarations, such as a list of imports.
 func (r *resolver) parse(file File, text []byte) *source {
-	s := &source{File: file, language: languageOf(file), defaultExport: none}
-	r.sources[file.fullName()] = s
-	grammar := symbols.GrammarOf(file.Language)
-	count := 0
+	const tokensPerDeclaration, declarationsPerToken, leastCapacity = 6, 2, 64
+	grammar, count := symbols.GrammarOf(file.Language), 0
 	r.code.Work(len(text), func() { count = countTokens(grammar, text) })
-	if r.code.Hold(count * tokenMemory) {
+	blank := source{File: file, language: languageOf(file), defaultExport: none}
+	s, memory := new(blank), count*tokenMemory
+	for _, capacity := range []int{leastCapacity + count/tokensPerDeclaration, leastCapacity + count*declarationsPerToken} {
+		if !s.isFull() || !r.code.Hold(memory+capacity*declarationMemory) {
+			break
+		}
 		r.code.Work(len(text)+count*tokenWork, func() {
-			s.tokens = readTokens(grammar, text, count)
+			*s, memory = blank, 0
+			s.tokens, s.capacity = readTokens(grammar, text, count), capacity
 			s.rules.declare(s)
 		})
 	}
-	r.leftOut = r.leftOut || s.text == nil
+	r.sources[file.fullName()] = s
+	r.leftOut = r.leftOut || s.isFull() || s.steps < 0
 	r.stepSize = max(r.stepSize, 1+len(s.declarations)/declarationsPerStep)
 	return s
 }

@@ -31,12 +31,39 @@ func (r *resolver) bindings(s *source, at int) []target {
 		return s.named(name, func(other *declaration) bool { return other.scope == d.scope && other.name <= at })
 	}
 	if s.isMember(at) {
-		return r.member(r.valueOf(s, at-1, 0), name)
+		of := r.valueOf(s, at-1, 0)
+		found := r.member(of, name)
+		if len(found) == 0 && name == "new" { // in Ruby
+			found = r.member(of, "initialize")
+		}
+		return s.fittingUse(at, found)
 	}
 	if found, isKey := s.key(r, s, at); isKey {
 		return found
 	}
-	return r.lookUp(s, at, name)
+	return s.fittingUse(at, r.lookUp(s, at, name))
+}
+
+// fittingUse chooses among overloads, by whether the name at a token is called, and with how many arguments.
+func (s *source) fittingUse(at int, targets []target) []target {
+	if !s.overloads || len(targets) < 2 || len(targets) > mostNamesakes {
+		return targets
+	}
+	isCall := s.kind(at+1) == '('
+	targets = preferring(targets, func(t target) bool { return (t.role == function) == isCall })
+	if !isCall {
+		return targets
+	}
+	arguments := s.countItems(at + 1)
+	return preferring(targets, func(t target) bool { return t.in.countItems(t.name+1) == arguments })
+}
+
+// preferring returns the targets for which a test holds, or all of them if it holds for none.
+func preferring(targets []target, holds func(target) bool) []target {
+	if !slices.ContainsFunc(targets, holds) {
+		return targets
+	}
+	return slices.DeleteFunc(targets, func(t target) bool { return !holds(t) })
 }
 
 // lookUp finds a bare name as it is seen at a token: in the file's scopes, in the enclosing type, and then in the package.

@@ -15,6 +15,8 @@ type source struct {
 	declarations []*declaration
 	// imports has every module that the file names, and wildcards those of which it sees all names.
 	imports, wildcards []*module
+	// capacity is how many declarations and imports it has memory for. Later ones are dropped.
+	capacity int
 	// packageName is set in Go, and needsTags if a plain build leaves the file out.
 	packageName string
 	needsTags   bool
@@ -72,12 +74,7 @@ func (s *source) everywhere() visibility { return visibility{wholeFile, 0, len(s
 
 func (d *declaration) isAtTop() bool { return d.scope == wholeFile }
 
-// Real files have under one declaration or import for every three tokens. Past that, they are dropped, so that tokenMemory holds.
-const tokensPerDeclaration, leastDeclarations = 3, 64
-
-func (s *source) isFull() bool {
-	return len(s.declarations)+len(s.imports) >= leastDeclarations+len(s.list)/tokensPerDeclaration
-}
+func (s *source) isFull() bool { return len(s.declarations)+len(s.imports) >= s.capacity }
 
 // declare adds a declaration, for the caller to fill in.
 func (s *source) declare(name int, role role, where visibility) *declaration {

@@ -267,3 +267,22 @@ func (ts *tokens) otherAngle(i int) int {
 	}
 	return none
 }
+
+// endOfParameter returns the next comma that isn't among a type's arguments.
+func (ts *tokens) endOfParameter(first int) int {
+	angle := none
+	return ts.until(first, func(i int) bool {
+		if ts.kind(i) == '<' && i > angle {
+			angle = ts.otherAngle(i)
+		}
+		return ts.kind(i) == ',' && i > angle
+	})
+}
+
+// countItems returns the number of parameters or arguments in a group.
+func (ts *tokens) countItems(opener int) (items int) {
+	for first := opener + 1; first < ts.partner(opener); first = ts.next(ts.endOfParameter(first)) {
+		items++
+	}
+	return items
+}

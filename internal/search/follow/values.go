@@ -79,11 +79,11 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 		return v
 	}
 	v := r.valueOfAny(r.bindings(s, at), result)
-	switch {
+	switch rest := s.text[s.at(at).end:]; {
 	case v.in != nil:
 	case s.isMember(at) && unwrappers[name]:
 		return r.valueOf(s, at-1, 0)
-	case !looksLikeType(name) && bytes.HasPrefix(s.text[s.at(at).end:], []byte("::")): // a namespace, which needs no import
+	case bytes.HasPrefix(rest, []byte("::")) && !looksLikeType(name), bytes.HasPrefix(rest, []byte(`\`)) && s.isMember(at+1): // a namespace, which needs no import
 		return value{in: s, module: &module{name}}
 	}
 	return v
