@@ -91,6 +91,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [owners-of-ranges](owners-of-ranges.md) | How gateways share a wide search's packets, and what each step gained |
 | [first-run-of-owners](first-run-of-owners.md) | What 504 processes on real machines showed of owners, packers, faults and a power cut |
 | [ten-minutes-at-the-peak](ten-minutes-at-the-peak.md) | What makes slow spells on real machines |
+| [the-large-corpus](the-large-corpus.md) | Record: the import, the peak and five times its searches on real machines, with a large corpus |
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
