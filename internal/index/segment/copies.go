@@ -24,8 +24,6 @@ const (
 	usesToEarn = 4
 	// An ordinary term has a list in up to usualSets, for its passes and classes. Each further one earns earnedBySet.
 	usualSets, earnedBySet = 6, 1024
-	// A list in mostSets is copied however long it is. Otherwise a caller could buy more reads by publishing files that have its gram.
-	mostSets = 4 * usualSets
 	// The first copy is tried at the seventh read, and takes about as long as a sample.
 	firstCopy = 7 * earnedByRead
 	// All copies that were given up took a third as long as the next may.
@@ -38,9 +36,6 @@ func (c *copying) noteSet() {
 	c.sets++
 	if c.sets > usualSets {
 		c.earned += earnedBySet
-	}
-	if c.sets == mostSets {
-		c.earned = max(mostCopied, c.tried*copyGrowth)
 	}
 }
 
