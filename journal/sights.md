@@ -102,7 +102,7 @@ These are a member's median gaps in `BenchmarkGuesses`, in µs, for a guess of 2
 In the last row, two wrong guesses differ by up to 60 µs, since other ids move the readable files about. Its queries of 40 ms vary by more than a millisecond, and are left out.
 
 - **Repeating a term gains next to nothing.** A request [copies what is in sight](bugs/a-published-guess-multiplied-the-gap.md) of a list that it keeps reading. With up to 224 blocks in sight, the seventh read is the last.
-  Each thousand more that a caller publishes in that segment buys them up to four more terms' reads, which also take the time of those blocks.
+- **Publishing the guess gains next to nothing either.** Each thousand blocks that a caller published used to buy four more terms' reads. Now a list is decoded by twelve parts of a query at most, and by a few tries at a copy. Later parts only look in it for blocks that are in sight.
 - **Distinct grams add up,** each once. So the worst query shows about as many times one term's gap as the guess has letters. A term that reads all those lists must be allowed, since it is an ordinary search.
 - **A list's gap has a ceiling.** With a block in eight it is a bitmap, which is masked before it is decoded. Just below that, a list of a full shard has 400,000 blocks, and so could show 0.6 ms. We calculated that.
 - **Asking again** averages the noise away, as for any gap.

@@ -9,6 +9,9 @@ import "github.com/spur-search/spur/internal/index/segment/postings"
 // the stored one no more. A copy of a common list would cost more than the reads that it spares. So each use earns the
 // list some blocks, and a copy is given up once it has more than those. The next is tried when copyGrowth times as many are earned.
 //
+// A caller could publish enough files with a gram to keep its list from being copied. So a list that is in very many parts
+// of a query is overused, and is no longer decoded: each part only looks in it for blocks that are in sight.
+//
 // What is earned, and what a copy holds, are both counted in blocks that are in sight. So no hidden block can tip the choice.
 type copying struct {
 	// sets counts the parts of the query that have the list.
@@ -24,6 +27,10 @@ const (
 	usesToEarn = 4
 	// An ordinary term has a list in up to usualSets, for its passes and classes. Each further one earns earnedBySet.
 	usualSets, earnedBySet = 6, 1024
+	// A list in more than mostSets is overused. Only a long alternation has one, and is a little slower for it.
+	mostSets = 2 * usualSets
+	// Looking for a block, where decoding would do, earns what takes a few times as long to copy.
+	earnedByProbe = 16
 	// The first copy is tried at the seventh read, and takes about as long as a sample.
 	firstCopy = 7 * earnedByRead
 	// All copies that were given up took a third as long as the next may.
@@ -39,9 +46,13 @@ func (c *copying) noteSet() {
 	}
 }
 
+func (c *copying) isOverused() bool { return c.sets > mostSets }
+
 func (c *copying) noteRead() { c.earned += earnedByRead }
 
 func (c *copying) noteUses(blocks int) { c.earned += blocks / usesToEarn }
+
+func (c *copying) noteStretch(blocks int) { c.earned += blocks * earnedByProbe }
 
 // isDue takes the blocks that the list is expected to have in sight. A caller can bend that number, so it
 // holds back neither the first try, nor any for a list in more than usualSets.
@@ -81,7 +92,7 @@ func (sc *Scratch) keepCopy(seen *seenList, blocks []uint32) {
 
 func (sc *Scratch) forgetCopies() {
 	for _, seen := range sc.copies {
-		seen.copying, seen.isCopied, seen.blocks = copying{}, false, nil
+		seen.copying, seen.isCopied, seen.blocks = copying{sets: seen.sets}, false, nil
 	}
 	clear(sc.copies)
 	sc.copies, sc.copiedBlocks = sc.copies[:0], 0

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -48,4 +49,53 @@ func TestCopiesAreForgottenPastTheirBound(t *testing.T) {
 	require.False(t, first.isCopied)
 	require.True(t, second.isCopied)
 	require.Equal(t, 1, scratch.copiedBlocks)
+}
+
+// besidePublished returns a segment whose first docs have so many hidden ones with a word, and whose last have very many that are in sight.
+// It also returns the blocks in sight that have the word among the first.
+func besidePublished(t testing.TB, word string, hidden, first uint32) (_ *Segment, _ *Sight, found []uint32) {
+	const docs, published = 100_000, 12_000
+	all := make([]Doc, docs)
+	isHidden := func(doc uint32) bool { return doc%2 == 1 && doc < first }
+	for doc := range uint32(docs) {
+		all[doc].Text = []byte("other\n")
+		binary.BigEndian.PutUint32(all[doc].ID[:], doc)
+		if doc%100 == 0 && doc < first {
+			found = append(found, doc)
+		}
+		if isHidden(doc) && doc/2 < hidden || doc%100 == 0 && doc < first || doc >= docs-published {
+			all[doc].Text = []byte(word + "\n")
+		}
+	}
+	s := write(t, all)
+	sight := s.NewSight(DocRange{End: docs})
+	for doc := range uint32(docs) {
+		if !isHidden(doc) {
+			sight.Add(s.Extent(doc))
+		}
+	}
+	return s, &sight, found
+}
+
+// The published files keep the list from being copied, and lie where the query doesn't look, so they cost it nothing.
+func TestPublishingAGuessBuysNoFurtherReadsOfItsHiddenBlocks(t *testing.T) {
+	const first = 200
+	workAfterEachPart := func(hidden uint32) (work []int) {
+		s, sight, want := besidePublished(t, "qzj", hidden, first)
+		scratch := new(Scratch)
+		view := s.Seeing(scratch, sight)
+		for part := range 4 * mostSets {
+			if part == 3*mostSets {
+				scratch.forgetCopies()
+			}
+			require.Equal(t, want, view.bind(Compile(literal("qzj"), false).root).appendRange(nil, 0, first))
+			work = append(work, scratch.work)
+		}
+		return work
+	}
+	right, wrong := workAfterEachPart(first/2), workAfterEachPart(0)
+	// Each try at a copy decodes the hidden blocks too.
+	const tries = 6
+	last := len(right) - 1
+	require.LessOrEqual(t, right[last]-wrong[last], (mostSets+tries)*(right[0]-wrong[0]))
 }
