@@ -874,6 +874,7 @@ components:
       required: [done, files, partial, partial_reasons, snapshot, shards, lag]
       properties:
         done: {type: boolean, enum: [true]}
+        refs: {type: array, items: {type: string}, description: "The refs that ref: terms selected, with or without a match. Absent while shards are missing or a cursor follows."}
         files: {type: integer}
         partial: {type: boolean}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}

@@ -276,6 +276,9 @@ type ExportDone struct {
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
 	Stale          Stale    `json:"stale,omitzero"`
+	// Refs names the refs that were searched, as a count ByRef does, whether or not they have a match.
+	// It comes at the end of an export that has ref: terms and lacks no shard.
+	Refs []string `json:"refs,omitempty"`
 	// Cursor comes with ReasonBudget, and resumes the export.
 	Cursor string `json:"cursor,omitempty"`
 }

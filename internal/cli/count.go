@@ -117,9 +117,6 @@ func (f *countFlags) countLines(cmd *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if err := count.AddRefsWithoutMatch(cmd.Context(), c, f.request.Query, done); err != nil {
-		return err
-	}
 	groups, covered := count.Largest(f.request.Limit, done)
 	if f.json {
 		err = printJSON(cmd.OutOrStdout(), linesAnswer{count.Total, groups, len(covered.Reasons) > 0, covered.Reasons, done.Snapshot})

@@ -71,9 +71,6 @@ func (t tools) countLines(ctx context.Context, request api.CountRequest) (*mcp.C
 	if done.Cursor != "" {
 		done.Hint = "The true numbers are larger. Narrow the query, or count files alone."
 	}
-	if err := count.AddRefsWithoutMatch(ctx, t.client, request.Query, done); err != nil {
-		return failure(err)
-	}
 	tallies, covered := count.Largest(request.Limit, done)
 	var groups []string
 	for _, tally := range tallies {

@@ -2,13 +2,11 @@ package present
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/client"
 )
 
 // LineCount adds up an export's matching lines. Each copy of a file counts, as it does in a count of files.
@@ -16,8 +14,6 @@ type LineCount struct {
 	Total  LineTally
 	by     string
 	groups map[string]LineTally
-	// mayLackRefs says that some refs without a match may not be among the groups.
-	mayLackRefs bool
 }
 
 // LineTally is the matching lines of a group, and the files that hold them or match by their path.
@@ -54,32 +50,18 @@ func (c *LineCount) Add(file *api.ExportFile) error {
 	return nil
 }
 
-// AddRefsWithoutMatch completes a count by ref, once its export is done. Only a count of files names the refs that have none.
-// After an export with a gap, they aren't known to have none.
-func (c *LineCount) AddRefsWithoutMatch(ctx context.Context, spur *client.Client, query string, done *api.ExportDone) error {
-	if c.by != api.ByRef || OfExport(done).Without(api.ReasonOversizedFiles, api.ReasonDamaged).HasGap() {
-		return nil
-	}
-	counted, err := spur.Count(ctx, api.CountRequest{Query: query, By: api.ByRef, Snapshot: done.Snapshot, Limit: api.MaxGroups, TimeoutMS: api.MaxTimeoutMS})
-	if err != nil {
-		return err
-	}
-	c.mayLackRefs = !counted.Exact || slices.Contains(counted.PartialReasons, api.ReasonGroups)
-	for _, group := range counted.Groups {
-		if _, hasMatch := c.groups[group.Name]; !hasMatch {
-			c.groups[group.Name] = LineTally{Name: group.Name}
-		}
-	}
-	return nil
-}
-
 // Largest returns up to limit groups, most lines first, and the Coverage of that list.
 func (c *LineCount) Largest(limit int, done *api.ExportDone) ([]LineTally, Coverage) {
+	for _, name := range done.Refs {
+		if _, hasMatch := c.groups[name]; !hasMatch && c.by == api.ByRef {
+			c.groups[name] = LineTally{Name: name}
+		}
+	}
 	groups := slices.SortedFunc(maps.Values(c.groups), func(a, b LineTally) int {
 		return cmp.Or(b.Lines-a.Lines, strings.Compare(a.Name, b.Name))
 	})
 	covered := OfExport(done)
-	if len(groups) > limit || c.mayLackRefs {
+	if len(groups) > limit {
 		covered.Reasons = append(covered.Reasons, api.ReasonGroups)
 	}
 	return groups[:min(len(groups), limit)], covered

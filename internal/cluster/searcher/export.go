@@ -151,7 +151,8 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
 		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
-		return done, nil
+		done.Refs, err = e.searchedRefs(ctx)
+		return done, err
 	}
 	_ = e.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: e.begin.View.ContentEpoch, Linger: true}) // At worst, resuming gets 410.
 	done.Hint = "The export reached its deadline. Send the same query with this cursor, within 5 minutes, for the rest."

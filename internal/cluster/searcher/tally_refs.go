@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"context"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -9,16 +10,44 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// selectedRefs returns what a query's ref: terms select, and the part of that which isn't damaged.
+func (j *job) selectedRefs() (selected, sound *roaring.Bitmap, err error) {
+	selected, err = wire.DecodeBitmap(j.begin.View.Refs.GetSelected())
+	if err != nil {
+		return nil, nil, err
+	}
+	damaged, err := wire.DecodeBitmap(j.begin.View.Damaged.GetRepos())
+	if err != nil {
+		return nil, nil, err
+	}
+	return selected, roaring.AndNot(selected, damaged), nil
+}
+
+// searchedRefs is api.ExportDone.Refs.
+func (j *job) searchedRefs(ctx context.Context) (names []string, _ error) {
+	_, sound, err := j.selectedRefs()
+	if err != nil || !j.gaps.missing.IsEmpty() {
+		return nil, err
+	}
+	repos, err := j.describeIDs(ctx, sound.ToArray())
+	for _, repo := range repos {
+		if wasSearched(repo) {
+			names = append(names, repo.Name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// wasSearched is false for one whose first push isn't searchable yet.
+func wasSearched(repo *wire.RepoName) bool { return repo.Commit != "" }
+
 // groupsOfRefs is largestGroups for a query that selects refs, by repository or by ref.
 //
 // Shards count each ref as a repository. Only its name tells whose it is, so every ref is named before
 // the largest groups are chosen. There are at most api.MaxRefsInScope. Default branches may be many more.
 func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed []api.Group, hasMore bool, _ error) {
-	selected, err := wire.DecodeBitmap(c.begin.View.Refs.Selected)
-	if err != nil {
-		return nil, false, err
-	}
-	damaged, err := wire.DecodeBitmap(c.begin.View.Damaged.GetRepos())
+	selected, sound, err := c.selectedRefs()
 	if err != nil {
 		return nil, false, err
 	}
@@ -38,7 +67,7 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 	}
 	// Only a whole count shows that a ref has no match.
 	if c.byRef && r.rate == 1 && c.gaps.missing.IsEmpty() {
-		for _, id := range roaring.AndNot(selected, damaged).ToArray() {
+		for _, id := range sound.ToArray() {
 			if files[id] == 0 {
 				take(id)
 			}
@@ -57,8 +86,8 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 func (c *count) sumByName(repos []*wire.RepoName, files map[uint32]uint64, rate float64) []api.Group {
 	sums := map[api.Group]uint64{}
 	for _, repo := range repos {
-		if repo.Commit == "" {
-			continue // Its first push isn't searchable yet, so nothing of it was searched.
+		if !wasSearched(repo) {
+			continue
 		}
 		group := api.Group{Name: repo.Name, Commit: repo.Commit}
 		if !c.byRef {

@@ -66,3 +66,21 @@ func TestGroupsOfRefs(t *testing.T) {
 		require.Equal(t, test.want, fmt.Sprint(got, hasMore), name)
 	}
 }
+
+func TestAnExportNamesOnlyTheRefsThatWereSearched(t *testing.T) {
+	const main, v1, damaged, unreadable, pending = 1, wire.RefBit | 1, wire.RefBit | 2, wire.RefBit | 3, wire.RefBit | 4
+	catalog := namingCatalog{names: map[uint32]string{main: "a", v1: "a:v1", damaged: "a:v2", pending: notYetIndexed}}
+	view := &wire.View{
+		Refs:    &wire.RefScope{Selected: wire.EncodeBitmap(roaring.BitmapOf(main, v1, damaged, unreadable, pending))},
+		Damaged: &wire.RepoSet{Repos: wire.EncodeBitmap(roaring.BitmapOf(damaged))},
+	}
+	searched := func(view *wire.View, missing ...uint32) []string {
+		j := &job{Searcher: New(Config{Catalog: catalog}), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(missing...)}}
+		names, err := j.searchedRefs(t.Context())
+		require.NoError(t, err)
+		return names
+	}
+	require.Equal(t, []string{"a", "a:v1"}, searched(view))
+	require.Empty(t, searched(view, 0))
+	require.Empty(t, searched(new(wire.View)))
+}
