@@ -50,10 +50,11 @@ func (l *lexer) pastString(i int, q quoting) int {
 				i = end - 1
 				continue
 			}
+		} else {
+			i = pastPlainBytes(text, i, closer, interpolation, q.nests)
 		}
 		c := text[i]
 		switch {
-		case c != closer && c != interpolation && c != '\\' && c != '\n' && c != q.nests:
 		case q.interpolation != "" && l.hasAt(i, q.interpolation):
 			i = l.pastInterpolation(i+len(q.interpolation)) - 1
 		case c == '\\' && !q.raw:
@@ -70,6 +71,16 @@ func (l *lexer) pastString(i int, q quoting) int {
 		}
 	}
 	return len(text)
+}
+
+// pastPlainBytes returns the offset of the next backslash, newline or one of three marks, or else of the text's last byte.
+func pastPlainBytes(text []byte, i int, a, b, c byte) int {
+	for ; i < len(text)-1; i++ {
+		if next := text[i]; next == a || next == b || next == c || next == '\\' || next == '\n' {
+			break
+		}
+	}
+	return i
 }
 
 // pastInterpolation returns the end of the code in a string, which begins at i, after an opening bracket.
@@ -279,7 +290,10 @@ func (l *lexer) slashAt(i int) (kind byte, end int) {
 	switch {
 	case l.grammar == Ruby:
 		if l.rubyExpectsOperand(i) {
-			return literal, l.pastString(i+1, quoting{closer: "/", interpolation: "#{", oneLine: l.kind == word && l.at(i+1) != '\n'})
+			// No keyword is divided. Find doesn't use that, since its answers are stored.
+			followsKeyword := l.names != nil && (l.is("if") || l.is("elsif") || l.is("unless") || l.is("when"))
+			mayDivide := l.kind == word && l.at(i+1) != '\n' && !followsKeyword
+			return literal, l.pastString(i+1, quoting{closer: "/", interpolation: "#{", oneLine: mayDivide, expands: rubyCode})
 		}
 	case l.at(i+1) == '/':
 		return comment, l.pastLineComment(i)

@@ -50,6 +50,9 @@ func NameAt(g Grammar, text []byte, offset int) (Name, bool) {
 	return Name{}, false
 }
 
+// endOfRuby is the line after which a file of Ruby holds only data.
+const endOfRuby = "__END__"
+
 // nameReader turns tokens into names. The lexer shows it the tokens within strings too, which it otherwise passes over.
 type nameReader struct {
 	*lexer
@@ -82,6 +85,8 @@ func (r *nameReader) readToken() {
 	switch {
 	case r.kind == word && r.grammar == Shell:
 		r.readShellWord()
+	case r.kind == word && r.grammar == Ruby && r.at(r.start-1) == '\n' && r.is(endOfRuby):
+		r.stopped = true
 	case r.kind == word && !r.isPartOfLiteral():
 		r.readWord()
 	case r.kind == literal && r.grammar == Ruby && r.text[r.start] == '$' && r.classes[r.at(r.start+1)] == letter: // a global
@@ -141,6 +146,9 @@ func (r *nameReader) isPartOfLiteral() bool {
 	}
 	if r.previous.kind == literal && r.previous.end == r.start && (r.grammar == JavaScript || r.grammar == Ruby) {
 		return r.at(r.start-1) == '/' || r.at(r.previous.start) == '%'
+	}
+	if r.grammar == Ruby && r.at(r.start-1) == '\\' { // the character ?\t
+		return true
 	}
 	if r.previous.kind != '.' || r.previous.end != r.start || r.afterLast == r.previous.start || !r.isWordAt(r.start-2) {
 		return r.grammar == PHP && r.is("php") && r.at(r.start-1) == '?'

@@ -13,7 +13,7 @@ const (
 	dollarNames               // Kotlin's and Scala's $name
 	phpVariables              // $name, $name->member and {$code}
 	shellExpansions           // $name, ${name}, $(code) and `code`
-	rubyCode                  // #{code}
+	rubyCode                  // #{code}, #@name and #$name
 	pythonFields              // {code!r:format}
 )
 
@@ -33,6 +33,10 @@ func (r *nameReader) pastExpansion(i int, kind expansion) int {
 		return r.pastShellExpansion(i)
 	case kind == rubyCode && c == '#' && next == '{':
 		return r.pastInterpolation(i + 2)
+	case kind == rubyCode && c == '#' && next == '@':
+		return r.readVariable(i + 2)
+	case kind == rubyCode && c == '#' && next == '$':
+		return r.pastDollarName(i + 1)
 	case kind == pythonFields && c == '{':
 		return r.pastPythonField(i + 1)
 	case kind == pythonFields && c == '\\':
@@ -71,13 +75,18 @@ func (r *nameReader) readSpan(start, end int) {
 	r.text, r.token, r.previous, r.heredocs = whole, current, previous, heredocs
 }
 
-func (r *nameReader) pastPHPVariable(dollar int) int {
+// pastDollarName yields a name with the $ before it, if one follows that.
+func (r *nameReader) pastDollarName(dollar int) int {
 	end := r.plainNameEnd(dollar + 1)
-	if end == dollar+1 {
-		return end
+	if end > dollar+1 {
+		r.emit(Name{Start: dollar, End: end})
 	}
-	r.emit(Name{Start: dollar, End: end})
-	if !r.hasAt(end, "->") {
+	return end
+}
+
+func (r *nameReader) pastPHPVariable(dollar int) int {
+	end := r.pastDollarName(dollar)
+	if end == dollar+1 || !r.hasAt(end, "->") {
 		return end
 	}
 	member := Name{Start: end + 2, End: r.plainNameEnd(end + 2), Member: true, Qualifier: r.text[dollar:end]}

@@ -27,6 +27,8 @@ var namesCases = []struct {
 	{JavaScript, "a?.b(`c ${d.e} f`, /g/i, ...h, $i!.j, k => l)", "a a.b d d.e h $i $i.j k l"},
 	{Ruby, "a.save! if b&.empty? && c!=d && @e?1:2 # f\n$g; \"h #{i}\"; '#{j}'; %W[k #{l}]; %w[#{m}]; N::O", "a a.save! if b b.empty? c d e $g i l N N.O"},
 	{Ruby, "a(<<~X, <<~'Y')\n b #{c}\nX\n #{d}\nY\ne", "a c e"},
+	{Ruby, "a(?\\t, %r{b}i)\n__END__\nc", "a"},
+	{Ruby, "if /a\n b/x then \"#@c #$d\" end", "if then c $d end"},
 	{Rust, `print!("{a}", b::c, r#"d"#, b'e', r#type, f..g, self.0.h); fn i<'j>() -> K`, "print b b.c type f g self .h fn i K"},
 	{C, "#include <a.h>\n#define B(x) c(x) \\\n  #x /* d */\n#if 0\ne\n#elif F\ng->h(L\"i\", 1.f);\n#error j\n#endif", "B x c x x F g g.h"},
 	{CSharp, "#region a\nb?.C($\"d {e} {{f}}\", g => h);", "b b.C e g h"},

@@ -124,9 +124,11 @@ var repetitions = []string{
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
 func TestRepetitionsNeedLittleStackAndTime(t *testing.T) {
 	tier.Integration(t)
-	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20))
+	usualStack := debug.SetMaxStack(1 << 20)
+	t.Cleanup(func() { debug.SetMaxStack(usualStack) })
 	for g, name := range examples {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for _, piece := range repetitions {
 				checkInvariants(t, g, []byte("<?php "+strings.Repeat(piece, 500_000/len(piece))))
 			}

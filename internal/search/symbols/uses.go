@@ -20,7 +20,11 @@ const (
 func Uses(g Grammar, text []byte, definitions []Definition, names []string, pace func(read int) bool) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
 		later := definitions
-		s := newSkimmer(text, names, pace)
+		stops := names
+		if g == Ruby {
+			stops = append(slices.Clip(names), endOfRuby)
+		}
+		s := newSkimmer(text, stops, pace)
 		readNames(g, text, s, func(name Name) bool {
 			if !s.reach(name.End) { // Those in a string are no tokens.
 				return false

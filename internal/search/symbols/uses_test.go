@@ -51,6 +51,7 @@ func TestUses(t *testing.T) {
 		{Python, "run", "def run():\n  '''run'''\n  return f'run {^run()}'"},
 		{Ruby, "save", "def save!; ^save; end\ndef save=(a); end\nb.save!\nb.^save = 1"},
 		{Ruby, "save!", "def save!; save; end\nb.^save!"},
+		{Ruby, "save", "^save\nb\n__END__\nb b save"},
 		{Rust, "save", "macro_rules! save { () => {} }\n^save!();"},
 		{C, "run", "int ^run();\n#define GO ^run()\nint run() {}"},
 		{PHP, "run", "<?php function run($run) { ^run(); }"},
