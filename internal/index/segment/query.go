@@ -73,7 +73,7 @@ func compile(plan *planner.Plan) *clause {
 func compileLiteral(plan *planner.Plan) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		return requiring(grams.ForLiteral(plan.Literal))
+		return requiring(grams.ForLiteral(plan.Literal, sharesInText))
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}

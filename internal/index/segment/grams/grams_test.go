@@ -62,7 +62,7 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
-			lit := ForLiteral(string(piece))
+			lit := ForLiteral(string(piece), evenShares)
 			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
 			require.True(t, lit.InFilter(uint64(len(filter)), func(i uint64) byte { return filter[i] }), "seed %d", seed)
 			own := naiveSlots(piece[:min(len(piece), maxLiteral)])
@@ -70,6 +70,26 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 			require.GreaterOrEqual(t, len(lit.Slots), min(len(own), minSlots), "seed %d", seed)
 			require.False(t, slices.ContainsFunc(own, func(slot uint32) bool { return !set.Has(slot) }), "seed %d", seed)
 		}
+	}
+}
+
+// evenShares make all trigrams common, and all other slots less so.
+var evenShares = strings.Repeat("\xe0", Trigrams) + strings.Repeat("\xa0", Slots-Trigrams)
+
+// Boilerplate may have all of a phrase but its end, or its start.
+func TestALongLiteralHasSlotsAllAlongIt(t *testing.T) {
+	const phrase = "currently supported within the execution context of the application"
+	slots := ForLiteral(phrase, evenShares).Slots
+	for _, part := range []string{phrase[:len(phrase)-10], phrase[10:], phrase[:28] + "\n" + phrase[38:]} {
+		require.NotSubset(t, naiveSlots([]byte(part)), slots, part)
+	}
+}
+
+func TestALiteralHasItsRarestGramWhereverThatIs(t *testing.T) {
+	const name = "default implementation for insert"
+	for _, slot := range naiveSlots([]byte(name)) {
+		shares := evenShares[:slot] + "\x40" + evenShares[slot+1:]
+		require.Equal(t, slot, ForLiteral(name, shares).Slots[0])
 	}
 }
 

@@ -5,15 +5,16 @@ import "slices"
 const (
 	// maxLiteral is how much of a literal is used. More would only cost time.
 	maxLiteral = 128
-	// A literal has between minSlots and maxSlots slots, if its text has that many. Probing
-	// a list costs a fiftieth of reading a block, so it pays to use several.
-	minSlots, maxSlots = 6, 10
+	// A literal has a slot for each bytesPerSlot, between minSlots and maxSlots, if its text has that many.
+	// Further lists would take more reads from disk than the text that they rule out.
+	minSlots, maxSlots, bytesPerSlot = 8, 12, 3
+	// A sieve is given sieveTrigrams of a literal, since its rows are crowded.
+	sieveTrigrams = 10
 )
 
 // Literal is what any block that contains some string must have.
 type Literal struct {
-	// Slots are distinct, and those likely to say most come first: rare trigrams,
-	// 6-grams, frequent trigrams outside of those, and then the rest.
+	// Slots are distinct, and those likely to say most come first.
 	Slots []uint32
 	// Rows are the bits of a signature that those slots set. Those of 6-grams say most, and come first.
 	Rows []uint32
@@ -23,59 +24,96 @@ type Literal struct {
 	fivegrams []uint32
 }
 
-// ForLiteral returns the grams of s.
-func ForLiteral(s string) Literal {
-	text := []byte(s[:min(len(s), maxLiteral)])
-	const rare, six, outside, inside = 0, 1, 2, 3
-	type gram struct{ slot, class uint32 }
-	var trigramSpace, sixSpace [maxLiteral]gram
-	trigrams, sixes := trigramSpace[:0], sixSpace[:0]
-	space := make([]uint32, minSlots+maxSlots+len(text))
-	spare, space := space[:0:minSlots], space[minSlots:]
+// ForLiteral returns the grams of s. shares has a byte for each slot, which grows with the logarithm of how common that is.
+func ForLiteral(s, shares string) Literal {
+	text := s[:min(len(s), maxLiteral)]
+	space := make([]uint32, sieveTrigrams+maxSlots+len(text))
+	spare, space := space[:0:sieveTrigrams], space[sieveTrigrams:]
 	slots, fivegrams := space[:0:maxSlots], space[maxSlots:maxSlots]
 
+	var gramSpace [2 * maxLiteral]gram
+	all := gramSpace[:0]
 	var history uint64
 	run := 0
-	for i, b := range text {
+	for i, b := range []byte(text) {
 		history = history<<6 | uint64(codes[b])
 		if i >= 4 {
 			fivegrams = append(fivegrams, fivegram(history))
 		}
 		trigram := uint32(history % Trigrams)
-		switch {
-		case spansLines(trigram): // The first two do, as history starts with newlines.
+		run++
+		if spansLines(trigram) || !frequent(trigram) {
 			run = 0
-		case frequent(trigram):
-			trigrams = append(trigrams, gram{trigram, outside})
-			run++
-		default:
-			trigrams = append(trigrams, gram{trigram, rare})
-			run = 0
+		}
+		if !spansLines(trigram) { // The first two do, as history starts with newlines.
+			all = append(all, newGram(trigram, i, 3, shares))
 		}
 		if hash := sixgram(history); run >= 4 && hash < sixgrams {
-			sixes = append(sixes, gram{Trigrams + hash, six})
-			for j := len(trigrams) - 4; j < len(trigrams); j++ {
-				trigrams[j].class = inside
-			}
+			all = append(all, newGram(Trigrams+hash, i, 6, shares))
 		}
 	}
-	for class, from := range [...][]gram{rare: trigrams, six: sixes, outside: trigrams, inside: trigrams} {
-		most := maxSlots
-		if class == inside {
-			most = minSlots
-		}
+	slots, rest := choose(slots, all, min(max(minSlots, len(text)/bytesPerSlot), maxSlots))
+	lit := newLiteral(slots...)
+	lit.fivegrams, lit.SpareTrigrams = fivegrams, appendSpare(spare, slots, rest)
+	return lit
+}
+
+// gram is one of a literal's. Joint i lies between the literal's bytes i-1 and i, and the gram spans those in [first, end).
+type gram struct {
+	slot       uint32
+	first, end uint8
+	// worth is what it tells for each of those.
+	worth uint16
+}
+
+// newGram takes the index of the gram's last byte, and its length.
+func newGram(slot uint32, last, length int, shares string) gram {
+	const commonest, scale = 256, 10
+	joints := length - 1
+	return gram{slot, uint8(last + 1 - joints), uint8(last + 1), uint16((commonest - int(shares[slot])) * scale / joints)}
+}
+
+// choose appends the slots of up to so many grams, and returns the grams that have other slots.
+//
+// A false candidate has the literal's parts, but apart. Boilerplate may have all of its first words, in a million
+// blocks. So the best grams are the rare ones, which usually lie where two words meet, and they should be spread over
+// the whole literal, since grams that overlap are found in much the same blocks. Each choice is the rarest that
+// is left, with a joint counting for a quarter as much each time that it has been spanned.
+func choose(slots []uint32, from []gram, count int) (_ []uint32, rest []gram) {
+	const unspanned = 1 << 10
+	var spanned [maxLiteral]uint8
+	for len(slots) < count && len(from) > 0 {
+		best, bestWorth := from[0], 0
 		for _, g := range from {
-			if len(slots) < most && g.class == uint32(class) && !slices.Contains(slots, g.slot) {
-				slots = append(slots, g.slot)
+			weight := 0
+			for _, times := range spanned[g.first:g.end] {
+				weight += unspanned >> (2 * times)
+			}
+			if worth := weight * int(g.worth); worth > bestWorth {
+				best, bestWorth = g, worth
 			}
 		}
+		for joint := best.first; joint < best.end; joint++ {
+			spanned[joint]++
+		}
+		slots = append(slots, best.slot)
+		from = slices.DeleteFunc(from, func(g gram) bool { return g.slot == best.slot })
 	}
-	for _, g := range trigrams {
-		if len(spare) < minSlots && !slices.Contains(slots, g.slot) {
+	return slots, from
+}
+
+// appendSpare appends as many trigrams of the rest as the chosen slots lack.
+func appendSpare(spare, chosen []uint32, rest []gram) []uint32 {
+	lacking := sieveTrigrams
+	for _, slot := range chosen {
+		if slot < Trigrams {
+			lacking--
+		}
+	}
+	for _, g := range rest {
+		if g.slot < Trigrams && len(spare) < lacking {
 			spare = append(spare, g.slot)
 		}
 	}
-	lit := newLiteral(slots...)
-	lit.fivegrams, lit.SpareTrigrams = fivegrams, spare
-	return lit
+	return spare
 }
