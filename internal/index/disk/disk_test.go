@@ -99,6 +99,28 @@ func TestAMissFetchesItsWholeSpanInOneRead(t *testing.T) {
 	require.EqualValues(t, 1, f.misses(t, 199, 200))
 }
 
+func pages(first, end int64) disk.Span {
+	return disk.Span{From: first * disk.PageSize, To: end * disk.PageSize}
+}
+
+func TestSpansThatAreNearAreAskedForTogetherAndOnce(t *testing.T) {
+	var asked []disk.Span
+	fs := disktest.New()
+	fs.OnPrefetch = func(span disk.Span) { asked = append(asked, span) }
+	f := newFile(t, fs.Disk(4000), 0, 3000*disk.PageSize)
+	f.misses(t, 40, 42)
+	for range 2 {
+		f.Prefetch(pages(13, 15), pages(40, 44), pages(10, 11), pages(150, 200), pages(100, 150))
+		require.Equal(t, []disk.Span{pages(10, 15), pages(42, 44), pages(100, 150), pages(150, 200)}, asked)
+	}
+	require.True(t, f.Has(pages(10, 15)))
+
+	f.misses(t, 300, 3000)
+	require.False(t, f.Has(pages(10, 11)), "the kernel may have dropped it by now")
+	f.Prefetch(pages(10, 11))
+	require.Equal(t, pages(10, 11), asked[len(asked)-1])
+}
+
 func TestAClosedFileLeavesItsRoomToOthers(t *testing.T) {
 	d := disktest.New().Disk(100)
 	kept, closed, next := newFile(t, d, 0, 50*disk.PageSize), newFile(t, d, 1, 50*disk.PageSize), newFile(t, d, 2, 50*disk.PageSize)

@@ -92,7 +92,9 @@ func (f *file) verify(term int, on *account) query.Tri {
 	if f.Terms[term].Pattern.Multiline {
 		found = f.matches(term, wholeText, on)
 	} else {
-		for _, block := range f.termBlocks(term) {
+		blocks := f.termBlocks(term)
+		for i, block := range blocks {
+			f.readBlocksAhead(blocks, i)
 			found = f.matches(term, block, on)
 			if found || f.err != nil {
 				break

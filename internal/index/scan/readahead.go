@@ -6,7 +6,7 @@ import "github.com/spur-search/spur/internal/index/disk"
 // flight for each request. Once a request has seen slow reads, it asks the kernel for the blocks of the candidates that come
 // next: those that wait in the queue, and those that a scout finds, which is a second pass that runs ahead of a stream.
 //
-// It asks for no more candidates than it has already read, so a short page wastes little.
+// It asks for no more of a stream's candidates than it has already read, so a short page wastes little. The blocks of one file are read ahead in the same way.
 const (
 	// slowReads tells a disk from a thread that was merely descheduled.
 	slowReads = 2
@@ -15,8 +15,21 @@ const (
 	// maxAhead candidates fill a disk's queue.
 	maxAhead = 32
 	// blocksAhead of each are enough for the first lines of most files.
-	blocksAhead = 4
+	blocksAhead = 8
 )
+
+func (r *request) readsAhead() bool {
+	return r.run.Disk.Slow >= slowReads && (!r.run.Disk.Background || !disk.Busy())
+}
+
+// readBlocksAhead takes the file's blocks that a term must be tried on, and how many of them it has failed in.
+func (f *file) readBlocksAhead(blocks []uint32, failed int) {
+	const every = blocksAhead / 2
+	if failed > 0 && failed%every == 0 && f.readsAhead() {
+		rest := blocks[failed:]
+		f.cursors.segment.Prefetch(rest[:min(len(rest), 2*failed, maxAhead)])
+	}
+}
 
 // readAhead is called once for each candidate, with its stream if it has one, and says whether it was read.
 func (s *scan) readAhead(st *stream, wasRead bool) {
@@ -28,12 +41,12 @@ func (s *scan) readAhead(st *stream, wasRead bool) {
 	}
 	s.filesRead++
 	lead := min(maxAhead, s.filesRead-plainlyRead)
-	if lead <= 0 || s.run.Disk.Slow < slowReads || s.run.Disk.Background && disk.Busy() {
+	if lead <= 0 || !s.readsAhead() {
 		return
 	}
 	s.readQueueAhead(lead)
 	if st != nil && 2*st.read >= st.seen { // Otherwise locations are ruling most of its candidates out.
-		s.readStreamAhead(st, lead)
+		s.readStreamAhead(st, min(lead, st.read))
 	}
 }
 
@@ -77,9 +90,7 @@ func (s *scan) prefetchText(shard *shardView, at found) {
 	shard.guard(func() {
 		for _, term := range s.lineTerms {
 			blocks := at.cursors.term(term).Blocks(at.doc)
-			for _, block := range blocks[:min(blocksAhead, len(blocks))] {
-				at.cursors.segment.Prefetch(block)
-			}
+			at.cursors.segment.Prefetch(blocks[:min(blocksAhead, len(blocks))])
 		}
 	})
 }

@@ -2,12 +2,14 @@ package segment
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
 )
@@ -40,20 +42,50 @@ func TestCachedListsAreTriedBeforeRarerOnesOnDisk(t *testing.T) {
 	require.EqualValues(t, 1, reads)
 }
 
+func sightOfAll(s *Segment) *Sight {
+	sight := s.NewSight(DocRange{End: s.Len()})
+	for doc := range s.Len() {
+		sight.Add(s.Extent(doc))
+	}
+	return &sight
+}
+
+func TestListsOnDiskAreAskedForTogether(t *testing.T) {
+	var texts [][]byte
+	for i := range 20_000 {
+		texts = append(texts, fmt.Appendf(nil, "%d\n", i*7919))
+	}
+	fs := disktest.New()
+	stored, err := os.ReadFile(write(t, docsOf(append(texts, []byte("111 444 888\n")))).path.Name)
+	require.NoError(t, err)
+	require.NoError(t, fs.Disk(8).Path("segment").Write(stored))
+	// steps has an "a" for each list that is asked for, and an "r" for each that is read.
+	steps := func(op planner.Op, meter disk.Meter) (steps string) {
+		s, err := Open(fs.Disk(8).Path("segment"))
+		require.NoError(t, err)
+		defer s.Release()
+		fs.OnPrefetch = func(disk.Span) { steps += "a" }
+		fs.AfterRead = func([]byte) error { steps += "r"; return nil }
+		plan := &planner.Plan{Op: op, Kids: []*planner.Plan{literal("111"), literal("444"), literal("888")}}
+		require.Positive(t, s.Seeing(&Scratch{Meter: &meter}, sightOfAll(s)).Candidates(Compile(plan, false)).Estimate())
+		return steps
+	}
+	require.Equal(t, "aaarrr", steps(planner.Or, disk.Meter{}))
+	require.Equal(t, "rrr", steps(planner.Or, disk.Meter{Background: true}))
+	require.Equal(t, "rrr", steps(planner.And, disk.Meter{}))
+	require.Equal(t, "raarr", steps(planner.And, disk.Meter{Slow: manyWaits}))
+}
+
 // No code that the shares come from has the first word, and some has the second. Here it is the other way round.
 func TestAWrongShareCostsASampleAndNoWalk(t *testing.T) {
 	const docs = 20_000
 	texts := slices.Repeat([][]byte{[]byte("qzj\n")}, docs)
 	texts[docs/2] = []byte("qzj mux\n")
 	s := write(t, docsOf(texts))
-	sight := s.NewSight(DocRange{End: docs})
-	for doc := range uint32(docs) {
-		sight.Add(s.Extent(doc))
-	}
 	work := 0
 	scratch := &Scratch{Spend: func(ns int) bool { work += ns; return true }}
 	both := Both(Compile(literal("qzj"), false), Compile(literal("mux"), false))
-	found := s.Seeing(scratch, &sight).Candidates(both)
+	found := s.Seeing(scratch, sightOfAll(s)).Candidates(both)
 	require.Equal(t, 1, found.Estimate())
 	require.Equal(t, "qzj mux\n", string(s.AppendText(nil, found.Seek(0))))
 	require.Less(t, work, docs*costOfDecode/10)

@@ -18,6 +18,8 @@ type FS struct {
 	BeforeChange func() error
 	// AfterRead is given the bytes of each read, and may change them. Its error fails the read.
 	AfterRead func(data []byte) error
+	// OnPrefetch is told of each range that is asked for ahead.
+	OnPrefetch func(disk.Span)
 
 	mem *vfs.MemFS
 }
@@ -133,4 +135,11 @@ func (r *readFile) ReadAt(dst []byte, at int64) (int, error) {
 		}
 	}
 	return n, err
+}
+
+func (r *readFile) Prefetch(at, size int64) error {
+	if r.fs.OnPrefetch != nil {
+		r.fs.OnPrefetch(disk.Span{From: at, To: at + size})
+	}
+	return nil
 }
