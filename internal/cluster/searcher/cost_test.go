@@ -407,3 +407,42 @@ func TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds(t *testing.T)
 		require.GreaterOrEqual(t, microseconds(shards.rounds[1].FurtherUs), shards.uncharged)
 	})
 }
+
+// haystack is a world whose hits come first, and whose shards each have a second's false candidates after those.
+type haystack struct{ *world }
+
+func (h haystack) Search(ctx context.Context, req *wire.SearchRequest, patience fanout.Patience) (*fanout.Found, fanout.Verdict) {
+	found, verdict := h.world.Search(ctx, req, patience)
+	found.Work = new(wire.Work)
+	for _, scan := range found.Scans {
+		shards := uint64(len(scan.Answered))
+		budget := microseconds(cmp.Or(req.FurtherUs*shards, req.BudgetUs))
+		scan.OutOfBudget, scan.Covered = true, append([]byte{1}, make([]byte, wire.KeyLen-1)...)
+		scan.Work = &wire.Work{Candidates: uint64(budget / cost.Candidate), RemainingUs: shards * uint64(time.Second.Microseconds())}
+		found.Work.Add(scan.Work)
+	}
+	return found, verdict
+}
+
+func TestALiteralWithManyFalseCandidatesGivesTheHitsThatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		search := func(source string, hits int) (*api.SearchResponse, *blobList, error) {
+			shards, queue, out := haystack{newWorld(2000, hits)}, admit.New(), new(blobList)
+			queue.Report(admit.Load{Cores: 4000})
+			request := &api.SearchRequest{Query: source, Limit: 50, TimeoutMS: 1000}
+			resp, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, out)
+			return resp, out, err
+		}
+		for _, source := range []string{"additionalId case:yes", `"must be string"`, "toStringBuilder reflection lang:Java"} {
+			resp, out, err := search(source, 3)
+			require.NoError(t, err, source)
+			require.Len(t, out.results, 3, source)
+			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons, source)
+			require.Contains(t, resp.Hint, "stopped before it had read every candidate", source)
+		}
+		for source, hits := range map[string]int{"additionalId": 0, "/additional.*id/": 3} {
+			_, _, err := search(source, hits)
+			require.True(t, api.HasCode(err, api.CodeTooBroad), "%s wasn't refused: %v", source, err)
+		}
+	})
+}

@@ -158,10 +158,16 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 	return p.reserve(need)
 }
 
+// hasFoundLiteral reports whether a page that can't be filled should be cut short, and not refused.
+//
+// A rare name that is made of common words, such as additionalId, can have thousands of false candidates in each shard. But the
+// lists of definitions and words lead straight to the files that have it as a name, so those are found first, and are what was wanted.
+func (p *page) hasFoundLiteral() bool { return len(p.hits) > 0 && looksUpLiteral(p.query) }
+
 // refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
 func (p *page) refuseIfHopeless(err error) error {
 	outOfTime := err == nil && p.gaps.outOfBudget
-	if !outOfTime && !errors.Is(err, admit.ErrOverloaded) {
+	if !outOfTime && !errors.Is(err, admit.ErrOverloaded) || p.hasFoundLiteral() {
 		return err
 	}
 	limit := p.affordable()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -33,10 +34,16 @@ func (p *page) findHits() error {
 			return err
 		}
 		todo = p.unfinished()
-		if slices.ContainsFunc(todo, isStopped) {
-			if err := p.admitNextRound(p.progress(found), len(todo)); err != nil {
-				return err
-			}
+		if !slices.ContainsFunc(todo, isStopped) {
+			continue
+		}
+		err = p.admitNextRound(p.progress(found), len(todo))
+		if api.HasCode(err, api.CodeTooBroad) && p.hasFoundLiteral() {
+			p.gaps.outOfBudget = true
+			return nil
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
