@@ -127,10 +127,10 @@ func shardRunCommand() *cobra.Command {
 	flags.BoolVar(&steps.check, "check", true, "check the answers afterwards, by reading all the content again")
 	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content; without it or --check, they aren't worked out")
 	flags.StringVar(&steps.out, "out", "", "write each query and its answer to this JSON `file`")
-	flags.StringVar(&steps.earlier, "cut-offs", "", "the --out `file` of a run with the same seed, to send regexes the rank cut-off that a sample of shards would give")
+	flags.StringVar(&steps.earlier, "cut-offs", "", "the --out `file` of a run with the same seed, to send the rank cut-offs that a gateway would have from a sample of shards")
 	// It shows what a cut-off for literals would gain: 5.2 reads a query against 5.7, and 2.20 ms of CPU against 2.31. It is off because the
 	// gateway sends none, which spares the commonest searches a round trip. Turn it on to weigh that again. See journal/larger-than-memory.md.
-	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too")
+	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too, and regexes that hold a long one")
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
 	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
 	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")

@@ -138,7 +138,7 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 
 // gather finds the page's hits, or refuses its query.
 func (p *page) gather() error {
-	if len(p.shards) > fewShards && !looksSelective(p.query) {
+	if len(p.shards) > fewShards && !LooksSelective(p.query) {
 		if err := p.trySample(); err != nil {
 			return p.refuseIfHopeless(err)
 		}

@@ -17,9 +17,9 @@ const (
 // looksUpLiteral reports whether a query's content terms are a few literals, one of which every hit must hold.
 func looksUpLiteral(q *query.Query) bool { return requiresFew(q, isLiteral) }
 
-// looksSelective is like looksUpLiteral, but also accepts a regex whose matches must hold a long string. Such a query is nearly
+// LooksSelective is like looksUpLiteral, but also accepts a regex whose matches must hold a long string. Such a query is nearly
 // always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
-func looksSelective(q *query.Query) bool {
+func LooksSelective(q *query.Query) bool {
 	return requiresFew(q, func(p *query.Pattern) bool {
 		return isLiteral(p) || len(p.String()) <= shortQuery && longestRequired(planner.For(p)) >= longLiteral
 	})

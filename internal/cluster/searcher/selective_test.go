@@ -23,6 +23,6 @@ func TestWhichQueriesSkipTheSample(t *testing.T) {
 	} {
 		q, err := query.Parse(source)
 		require.NoError(t, err)
-		require.Equal(t, skips, looksSelective(q), source)
+		require.Equal(t, skips, LooksSelective(q), source)
 	}
 }

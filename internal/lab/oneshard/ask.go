@@ -13,6 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -115,15 +117,21 @@ func cutOff(hits []*wire.Hit) []byte {
 	return key
 }
 
-// CutOffs returns the cut-offs that earlier answers give: for queries with a regex, or for all.
+// CutOffs returns the cut-offs that earlier answers give: for the queries that a gateway tries on a sample first, or for all.
 func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
 	cutOffs := map[string][]byte{}
 	for _, answer := range earlier {
-		if literalsToo || answer.Terms[0].Regex {
+		if literalsToo || answer.isSampled() {
 			cutOffs[answer.key()] = answer.CutOff
 		}
 	}
 	return cutOffs
+}
+
+// isSampled reports whether a gateway would have a cut-off for the query. A regex with a long literal has none.
+func (q Query) isSampled() bool {
+	parsed, err := query.Parse(q.String())
+	return err == nil && !searcher.LooksSelective(parsed)
 }
 
 // search sends the rounds that a gateway would, if all other shards were like this one. If it has a

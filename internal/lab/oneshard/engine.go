@@ -153,7 +153,7 @@ func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, err
 			}
 		}
 		all[i] = Reference{Query: strconv.Quote(q.key()), Digest: digest.Sum64()}
-		if len(q.Terms) > 0 && q.Terms[0].Regex {
+		if len(q.Terms) > 0 && q.isSampled() {
 			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))])
 		}
 	}
