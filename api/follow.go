@@ -2,8 +2,10 @@ package api
 
 // The limits of following code.
 const (
-	// MaxSourceBytes is the largest text that has an outline, or in which a name can be followed. MaxSymbols is the longest outline.
-	MaxSourceBytes, MaxSymbols = 8 << 20, 50_000
+	// MaxSourceBytes is the largest text that has an outline, or in which a name can be followed.
+	MaxSourceBytes = 8 << 20
+	// MaxSymbols is the longest outline.
+	MaxSymbols = 50_000
 	// MaxDefinitions is the most that a DefinitionList holds. Nobody chooses among more.
 	MaxDefinitions = 20
 	// DefaultClickMS is the default of Click.TimeoutMS. A click may take several searches, one after another.

@@ -11,6 +11,7 @@ import (
 	"go/token"
 	"go/types"
 	"maps"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -38,6 +39,11 @@ var goModule = regexp.MustCompile(`(?m)^module\s+(\S+)`)
 // goClicks returns every use of a name that the repository defines. The names of imported packages are left out.
 func goClicks(t *testing.T, root string, files []contract.File) (clicks []click) {
 	o := &goOracle{positions: token.NewFileSet(), standard: importer.Default(), files: map[string][]*ast.File{}, checked: map[string]*types.Package{}}
+	goRoot, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	build.Default.GOROOT = strings.TrimSpace(string(goRoot)) // A test that is built with -trimpath has none.
+	_, err = o.Import("fmt")
+	require.NoError(t, err)
 	modules := map[string]string{}
 	for _, file := range files {
 		if found := goModule.FindStringSubmatch(file.Content); path.Base(file.Path) == "go.mod" && found != nil {

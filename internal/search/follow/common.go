@@ -164,7 +164,7 @@ func (*commonRules) endOfValue(s *source, at int) int {
 	}) - 1
 }
 
-func (*commonRules) valueOf(*resolver, *source, int) (value, bool) { return value{}, false }
+func (*commonRules) specialValue(*resolver, *source, int) (value, bool) { return value{}, false }
 
 // key resolves Ruby's @name, and the name in "Cart { name: … }".
 func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {

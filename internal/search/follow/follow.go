@@ -10,6 +10,8 @@
 package follow
 
 import (
+	"unicode/utf8"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -69,7 +71,7 @@ type Answer struct {
 func Find(code Code, file File, text []byte, place Place) Answer {
 	var name symbols.Name
 	code.Work(place.End, func() { name = place.nameIn(symbols.GrammarOf(file.Language), text) })
-	if name.End == name.Start || name.End-name.Start > longestName {
+	if name.End == name.Start || name.End-name.Start > longestName || !utf8.Valid(text[name.Start:name.End]) {
 		return Answer{}
 	}
 	clicked := click{name: string(text[name.Start:name.End]), isMember: name.Member, qualifier: string(name.Qualifier)}

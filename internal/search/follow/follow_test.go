@@ -2,6 +2,7 @@ package follow
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -159,26 +161,28 @@ from shop import ‹cart›Cart`).check(t)
 
 var extensions = []string{"go", "py", "ts", "java", "kt", "scala", "cs", "c", "rs", "swift", "php", "rb", "sh", "vue"}
 
-func FuzzFind(f *testing.F) {
-	eachCase(f, func(_, all string) {
-		code := parseMarks(f, all)
-		for i, file := range code.files {
-			f.Add(string(code.texts[file]), uint8(i))
+func TestBrokenCodeGivesRealLines(t *testing.T) {
+	var texts [][]rune
+	eachCase(t, func(_, all string) { texts = append(texts, []rune(mark.ReplaceAllString(all, ""))) })
+	texts = append(texts, []rune("echo \\世界"))
+	random := rand.New(rand.NewPCG(1, 1))
+	for round := range 10 * len(extensions) {
+		text := "<?php\n"
+		for range 8 {
+			from := texts[random.IntN(len(texts))]
+			start := random.IntN(len(from))
+			text += string(from[start:min(len(from), start+random.IntN(80))])
 		}
-	})
-	f.Fuzz(func(t *testing.T, text string, language uint8) {
 		code := newMemoryCode(t)
-		file := code.add("o/r/a."+extensions[int(language)%len(extensions)], strings.ReplaceAll(string([]rune(text)), "\x00", ""))
-		const clicks = 40
-		names := slices.Collect(symbols.Names(symbols.GrammarOf(file.Language), code.texts[file]))
-		for i := 0; i < len(names); i += 1 + len(names)/clicks {
-			answer := code.click(file, names[i].Start)
-			lines := strings.Split(string(code.texts[file]), "\n")
+		file := code.add("o/r/a."+extensions[round%len(extensions)], text)
+		for name := range symbols.Names(symbols.GrammarOf(file.Language), []byte(text)) {
+			answer := code.click(file, name.Start)
+			require.True(t, utf8.ValidString(answer.Name), text)
 			for _, d := range answer.Definitions {
-				require.Contains(t, lines[d.Number-1], d.Text)
+				require.Equal(t, strings.Split(text, "\n")[d.Number-1], d.Text, text)
 			}
 		}
-	})
+	}
 }
 
 // worstUnits make the most declarations, imports or rereading when they are repeated.

@@ -55,8 +55,8 @@ func (goRules) endOfValue(s *source, at int) int {
 	}) - 1
 }
 
-// valueOf evaluates literals, type assertions and the built-in functions.
-func (g goRules) valueOf(r *resolver, s *source, last int) (value, bool) {
+// specialValue evaluates literals, type assertions and the built-in functions.
+func (g goRules) specialValue(r *resolver, s *source, last int) (value, bool) {
 	opener := s.partner(last)
 	switch {
 	case s.kind(last) == '}':

@@ -37,8 +37,8 @@ type rules interface {
 	typeAt(s *source, at, result int) (name, containers int)
 	// endOfValue returns the last token of the expression that begins at one.
 	endOfValue(s *source, at int) int
-	// valueOf evaluates the expressions that only this language has, given their last token.
-	valueOf(r *resolver, s *source, last int) (v value, isSpecial bool)
+	// specialValue evaluates the expressions that only this language has, given their last token.
+	specialValue(r *resolver, s *source, last int) (v value, isSpecial bool)
 	// key resolves a bare name that isn't looked up in scopes, such as that of an argument or of a field in a literal.
 	key(r *resolver, s *source, at int) (found []target, isKey bool)
 	// inModule returns the definitions of a name in a module that a file imports. For "", it returns the module's own, if it has one.

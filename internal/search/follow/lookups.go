@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
-// What one click may take. journal/following-names.md has what real ones do. Past these, the name's definitions are guessed.
+// What one click may take. That is enough for a chain of calls through several packages. Past these, the name's definitions are guessed.
 const (
 	mostSearches = 12
 	mostFiles    = 24

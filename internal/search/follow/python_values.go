@@ -34,8 +34,8 @@ func (pythonRules) endOfValue(s *source, at int) int {
 	}) - 1
 }
 
-// valueOf evaluates typing's cast.
-func (pythonRules) valueOf(r *resolver, s *source, last int) (value, bool) {
+// specialValue evaluates typing's cast.
+func (pythonRules) specialValue(r *resolver, s *source, last int) (value, bool) {
 	if opener := s.partner(last); s.kind(last) == ')' && s.is(opener-1, "cast") {
 		return r.typeValue(s, opener+1, 0), true
 	}

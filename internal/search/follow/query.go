@@ -60,7 +60,7 @@ func (q Query) String() string {
 	if len(contents) > 0 {
 		terms = append(terms, anyOf(contents))
 	}
-	return strings.Join(terms, " ")
+	return strings.ToValidUTF8(strings.Join(terms, " "), "\uFFFD")
 }
 
 func anyOf(terms []string) string {

@@ -34,7 +34,7 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 	if !r.mayStep() {
 		return value{}
 	}
-	if v, isSpecial := s.rules.valueOf(r, s, last); isSpecial {
+	if v, isSpecial := s.specialValue(r, s, last); isSpecial {
 		return v
 	}
 	opener := s.partner(last)
