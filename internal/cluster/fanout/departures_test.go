@@ -33,6 +33,20 @@ func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 	})
 }
 
+func TestOnlyAVeryLongRangeGetsALongerGapAndOnlyWhileTheCoresAreFull(t *testing.T) {
+	var d departures
+	settledGap := func(routes int, coreWait time.Duration) (gap time.Duration) {
+		d.routes, d.coreWait = routes, func() time.Duration { return coreWait }
+		for range mostStretch / easeStep {
+			gap = d.nextGap()
+		}
+		return gap
+	}
+	require.Equal(t, 60*gapPerRoute, settledGap(60, time.Second))
+	require.Equal(t, longestGap+mostStretch, settledGap(500, time.Second))
+	require.Equal(t, longestGap, settledGap(500, busyFrom))
+}
+
 func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		var d departures

@@ -38,7 +38,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
 	var usualQuiet time.Duration
 	if s.departures != nil {
-		usualQuiet = 2 * longestGap // A process says nothing between the departures that go to it.
+		usualQuiet = s.departures.usualQuiet()
 	}
 	now := clock()
 	for c := range s.inFlight {

@@ -32,9 +32,8 @@ const leastRange = wideRoutes / 2
 // for the course of one part, standing for when an owner is bypassed, and RangeServer for the owner's side.
 type Owners struct {
 	*Spread
-	self  string
-	probe *sched.Probe
-	dial  func(address string) wire.RangesClient
+	self string
+	dial func(address string) wire.RangesClient
 	// races bounds the parts that are run here as well because their owners are late. One request in ten may have a race
 	// in vain. A race that beats its owner costs only that part's share of the request, so those add at most a tenth to the shards' calls.
 	races hedge.Budget
@@ -61,7 +60,8 @@ type owner struct {
 
 // NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
 func NewOwners(spread *Spread, self string, probe *sched.Probe, dial func(address string) wire.RangesClient) *Owners {
-	return &Owners{Spread: spread, self: self, probe: probe, dial: dial}
+	spread.departures.coreWait = probe.Wait
+	return &Owners{Spread: spread, self: self, dial: dial}
 }
 
 // List takes the addresses of all gateways, sorted.
@@ -98,7 +98,7 @@ func (o *Owners) Delay() time.Duration {
 	o.mu.Lock()
 	gateways := o.gateways
 	o.mu.Unlock()
-	own, now := o.probe.Wait(), clock()
+	own, now := o.departures.backlog(), clock()
 	waits := []time.Duration{own}
 	for _, other := range gateways {
 		if other != nil && now-time.Duration(other.waitedAt.Load()) < waitLasts {

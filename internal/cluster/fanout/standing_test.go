@@ -109,7 +109,7 @@ func TestOnlyAnOwnerThatIsWorseThanTheRestIsBypassed(t *testing.T) {
 		"one loses three times": {slices.Concat(addresses[1:], []string{"1", "1"}), addresses[1:2]},
 	} {
 		bubble(t, func(t *testing.T) {
-			o := NewOwners(nil, "0", &sched.Probe{}, func(string) wire.RangesClient { return nil })
+			o := NewOwners(&Spread{}, "0", &sched.Probe{}, func(string) wire.RangesClient { return nil })
 			o.List(addresses)
 			// Each of the losers loses one race in ten.
 			for range 100 {
