@@ -107,6 +107,15 @@ func TestThoseWhoOverloadAGatewayAreRefusedAndOthersAreNot(t *testing.T) {
 	})
 }
 
+func TestALongDelayThatRefusalsDoNotMendLeavesTheCeilingAboveTheLeastRate(t *testing.T) {
+	const least, tooLong = 50, 4
+	bound, now := throttle{tolerated: toleratedDelay, leastRate: least}, time.Now()
+	for range 100 {
+		bound.adjust(measure{delay: tooLong * toleratedDelay, lasted: throttleStep, asked: 1000, used: 1000}, now)
+	}
+	require.Greater(t, bound.rateAt(0), steepestFall*tooLong*least)
+}
+
 // offerThroughMany spreads searches over gateways that share their shards. It returns how long each answer and each refusal took.
 func offerThroughMany(t *testing.T, shards *modelGateway, perSecond, seconds int) (answers, refusals []time.Duration) {
 	const gateways = 20

@@ -36,6 +36,7 @@ type throttle struct {
 	ceiling float64
 	// longSince is when the steps began to have long delays. It is zero if the last one didn't.
 	longSince time.Time
+	lastDelay time.Duration
 
 	// These are for the step that began at since.
 	since  time.Time
@@ -83,18 +84,23 @@ func (t *throttle) observe(delay time.Duration, now time.Time) (step measure, ha
 	return step, true
 }
 
+func (t *throttle) rateAt(delay time.Duration) float64 {
+	return max(t.leastRate, t.ceiling*float64(t.tolerated)/float64(max(t.tolerated, delay)))
+}
+
 func (t *throttle) follow(delay time.Duration, now time.Time) {
 	if t.turns == nil {
 		return
 	}
-	perSecond := max(t.leastRate, t.ceiling*float64(t.tolerated)/float64(max(t.tolerated, delay)))
+	perSecond := t.rateAt(delay)
 	t.turns.SetLimitAt(now, rate.Limit(perSecond))
 	t.turns.SetBurstAt(now, fewestDelays+int(perSecond*toleratedDelay.Seconds()))
 }
 
 // adjust sets, moves or lifts the ceiling.
 func (t *throttle) adjust(step measure, now time.Time) {
-	isLong := step.delay > t.tolerated
+	isLong, isDraining := step.delay > t.tolerated, step.delay < t.lastDelay*9/10
+	t.lastDelay = step.delay
 	switch {
 	case !isLong:
 		t.longSince = time.Time{}
@@ -107,6 +113,8 @@ func (t *throttle) adjust(step measure, now time.Time) {
 		t.turns = rate.NewLimiter(rate.Limit(t.ceiling), fewestDelays)
 		t.follow(step.delay, now)
 	case t.turns == nil:
+	case isLong && (isDraining || t.rateAt(step.delay) <= t.leastRate):
+		// A lower ceiling would add nothing now, and would leave the cores idle afterwards.
 	case isLong:
 		fall := max(steepestFall, min(gentlestFall, math.Cbrt(float64(t.tolerated)/float64(step.delay))))
 		t.ceiling = max(t.leastRate, fall*t.ceiling)
