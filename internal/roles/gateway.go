@@ -138,7 +138,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
-	cfg.Catalog, cfg.Survey, cfg.Rehearse = catalogs, shards.Survey, shards.Rehearse
+	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
 	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
 	idler, err := sched.NewIdler()

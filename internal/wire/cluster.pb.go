@@ -477,6 +477,8 @@ type BeginRequest struct {
 	NewQuery bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
 	// For a later page: the head at the first.
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
+	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
+	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
 	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
 	// Asks whether that answer, to the same search, holds.
@@ -569,6 +571,13 @@ func (x *BeginRequest) GetRankedAt() uint64 {
 		return x.RankedAt
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetBeforeRefilings() bool {
+	if x != nil {
+		return x.BeforeRefilings
+	}
+	return false
 }
 
 func (x *BeginRequest) GetTakesProvisional() bool {
@@ -3932,6 +3941,8 @@ type ReplicaReport struct {
 	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
+	// Of the entries up to applied, the first with a deferred change of access that it has yet to rehearse, or zero.
+	Unrehearsed   uint64 `protobuf:"varint,45,opt,name=unrehearsed,proto3" json:"unrehearsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4039,6 +4050,13 @@ func (x *ReplicaReport) GetUnreadable() []*LostPush {
 func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 	if x != nil {
 		return x.OutdatedBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetUnrehearsed() uint64 {
+	if x != nil {
+		return x.Unrehearsed
 	}
 	return 0
 }
@@ -4987,7 +5005,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe7\x02\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x93\x03\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -4997,7 +5015,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
-	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12,\n" +
+	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12*\n" +
+	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
 	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\"R\n" +
 	"\vProvisional\x12\x12\n" +
@@ -5296,7 +5315,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
 	"\v_free_bytesB\r\n" +
-	"\v_table_room\"\xe5\x03\n" +
+	"\v_table_room\"\x87\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5311,7 +5330,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x1aJ\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12 \n" +
+	"\vunrehearsed\x18- \x01(\x04R\vunrehearsed\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"\xa9\x01\n" +

@@ -375,6 +375,18 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.BeforeRefilings {
+		i--
+		if m.BeforeRefilings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RankedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RankedAt))
 		i--
@@ -3756,6 +3768,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unrehearsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unrehearsed))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.UnderWayFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderWayFrom))
 		i--
@@ -4886,6 +4905,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	}
 	if m.RankedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RankedAt))
+	}
+	if m.BeforeRefilings {
+		n += 3
 	}
 	if m.TakesProvisional {
 		n += 3
@@ -6185,6 +6207,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.UnderWayFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderWayFrom))
 	}
+	if m.Unrehearsed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unrehearsed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7412,6 +7437,26 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeRefilings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BeforeRefilings = bool(v != 0)
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakesProvisional", wireType)
@@ -15900,6 +15945,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnderWayFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrehearsed", wireType)
+			}
+			m.Unrehearsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unrehearsed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

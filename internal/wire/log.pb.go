@@ -37,7 +37,9 @@ type Batch struct {
 	Cluster  *Cluster   `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The leader's decisions, applied after the commands. Zero means no change.
-	Publish         []uint64     `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
+	Publish []uint64 `protobuf:"varint,6,rep,packed,name=publish,proto3" json:"publish,omitempty"`
+	// It ends each Refiling that was last changed by this epoch.
+	RefileThrough   uint64       `protobuf:"varint,232,opt,name=refile_through,json=refileThrough,proto3" json:"refile_through,omitempty"`
 	Visible         uint64       `protobuf:"varint,7,opt,name=visible,proto3" json:"visible,omitempty"`
 	SnapshotHorizon uint64       `protobuf:"varint,8,opt,name=snapshot_horizon,json=snapshotHorizon,proto3" json:"snapshot_horizon,omitempty"`
 	ObjectHorizon   uint64       `protobuf:"varint,9,opt,name=object_horizon,json=objectHorizon,proto3" json:"object_horizon,omitempty"`
@@ -156,6 +158,13 @@ func (x *Batch) GetPublish() []uint64 {
 		return x.Publish
 	}
 	return nil
+}
+
+func (x *Batch) GetRefileThrough() uint64 {
+	if x != nil {
+		return x.RefileThrough
+	}
+	return 0
 }
 
 func (x *Batch) GetVisible() uint64 {
@@ -948,9 +957,7 @@ type Command struct {
 	// If set: the number of the Pass that it belongs to. It is refused unless that is the newest.
 	Pass uint64 `protobuf:"varint,155,opt,name=pass,proto3" json:"pass,omitempty"`
 	// For an Accept that may be refused for want of memory. The leader takes it out, so it is never in the log.
-	Growth *TableGrowth `protobuf:"bytes,230,opt,name=growth,proto3" json:"growth,omitempty"`
-	// For SetRepo and DeleteRepo. If set, a huge repository's new Word is put off until shards have rehearsed it.
-	Rehearsal     *Rehearsal `protobuf:"bytes,231,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	Growth        *TableGrowth `protobuf:"bytes,230,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,13 +1276,6 @@ func (x *Command) GetGrowth() *TableGrowth {
 	return nil
 }
 
-func (x *Command) GetRehearsal() *Rehearsal {
-	if x != nil {
-		return x.Rehearsal
-	}
-	return nil
-}
-
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1546,12 +1546,11 @@ type Result struct {
 	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// For SetRepo, SetTeam, a repeat that changes the source, and a take-over that deletes refs: the new version.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository. For SetRepo: those of refs.
+	// For SetTeam and ChangeTeam: the pushes that new members wait for. For SetRepo: those of refs.
+	// Push number 0 stands for a Refiling.
 	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
-	TokensEnded uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
-	// Set if the command was put off, and changed nothing. push_number then names any push that it should wait for too.
-	ToRehearse    *Refiling `protobuf:"bytes,231,opt,name=to_rehearse,json=toRehearse,proto3" json:"to_rehearse,omitempty"`
+	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,183 +1641,6 @@ func (x *Result) GetTokensEnded() uint32 {
 	return 0
 }
 
-func (x *Result) GetToRehearse() *Refiling {
-	if x != nil {
-		return x.ToRehearse
-	}
-	return nil
-}
-
-// Refiling is the AccessChanges that give a repository and its refs one Word.
-type Refiling struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted.
-	Repos         []uint32 `protobuf:"varint,1,rep,packed,name=repos,proto3" json:"repos,omitempty"`
-	Word          uint32   `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Refiling) Reset() {
-	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Refiling) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Refiling) ProtoMessage() {}
-
-func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
-func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Refiling) GetRepos() []uint32 {
-	if x != nil {
-		return x.Repos
-	}
-	return nil
-}
-
-func (x *Refiling) GetWord() uint32 {
-	if x != nil {
-		return x.Word
-	}
-	return 0
-}
-
-type Rehearsal struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Result.to_rehearse of the last attempt, if there was one.
-	Done *Refiling `protobuf:"bytes,1,opt,name=done,proto3" json:"done,omitempty"`
-	// Random, and the same in all attempts of one request.
-	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The gateway waits no longer.
-	IsOver        bool `protobuf:"varint,3,opt,name=is_over,json=isOver,proto3" json:"is_over,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Rehearsal) Reset() {
-	*x = Rehearsal{}
-	mi := &file_log_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Rehearsal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Rehearsal) ProtoMessage() {}
-
-func (x *Rehearsal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Rehearsal.ProtoReflect.Descriptor instead.
-func (*Rehearsal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Rehearsal) GetDone() *Refiling {
-	if x != nil {
-		return x.Done
-	}
-	return nil
-}
-
-func (x *Rehearsal) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *Rehearsal) GetIsOver() bool {
-	if x != nil {
-		return x.IsOver
-	}
-	return false
-}
-
-// PutOff names a command that lands by itself once Meta.age_us is due_us, unless its request has been answered by then.
-type PutOff struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	DueUs         uint64                 `protobuf:"varint,2,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PutOff) Reset() {
-	*x = PutOff{}
-	mi := &file_log_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PutOff) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PutOff) ProtoMessage() {}
-
-func (x *PutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PutOff.ProtoReflect.Descriptor instead.
-func (*PutOff) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *PutOff) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *PutOff) GetDueUs() uint64 {
-	if x != nil {
-		return x.DueUs
-	}
-	return 0
-}
-
 type AwaitedPush struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -1829,7 +1651,7 @@ type AwaitedPush struct {
 
 func (x *AwaitedPush) Reset() {
 	*x = AwaitedPush{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1663,7 @@ func (x *AwaitedPush) String() string {
 func (*AwaitedPush) ProtoMessage() {}
 
 func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1676,7 @@ func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedPush.ProtoReflect.Descriptor instead.
 func (*AwaitedPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AwaitedPush) GetRepo() uint32 {
@@ -1883,7 +1705,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1717,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1730,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1955,7 +1777,7 @@ type SetRepo struct {
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +1789,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +1802,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetRepo) GetName() string {
@@ -2087,7 +1909,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +1921,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +1934,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Origin) GetHostId() string {
@@ -2202,7 +2024,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2036,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2049,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -2248,7 +2070,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2082,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2095,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -2308,7 +2130,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2142,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2155,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FormerName) GetName() string {
@@ -2405,7 +2227,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2239,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2252,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetTeam) GetName() string {
@@ -2499,7 +2321,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2333,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2346,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -2577,7 +2399,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2411,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2424,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Roster) GetTeam() string {
@@ -2648,7 +2470,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2482,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2495,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -2716,7 +2538,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2550,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2563,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -2791,7 +2613,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2625,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2638,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -2900,7 +2722,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +2734,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +2747,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -2984,7 +2806,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +2818,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +2831,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Accept) GetName() string {
@@ -3169,7 +2991,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3003,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3016,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Commit) GetId() string {
@@ -3274,7 +3096,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3108,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3121,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Run) GetObject() string {
@@ -3379,7 +3201,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3213,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3226,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -3470,7 +3292,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3304,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3317,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -3544,7 +3366,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3378,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3391,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -3629,7 +3451,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3463,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3476,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3708,7 +3530,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3542,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3555,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -3783,7 +3605,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3617,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3630,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -3866,7 +3688,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3700,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3713,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -3925,7 +3747,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +3759,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +3772,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3977,7 +3799,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +3811,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +3824,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -4050,7 +3872,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +3884,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +3897,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -4126,7 +3948,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +3960,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +3973,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4192,7 +4014,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4026,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4039,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4274,7 +4096,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4108,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4121,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4348,7 +4170,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4182,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4195,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -4400,7 +4222,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4234,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4247,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -4445,7 +4267,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4279,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4292,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Drain) GetMachine() string {
@@ -4509,7 +4331,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4343,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4356,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Node) GetName() string {
@@ -4614,7 +4436,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4448,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4461,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -4683,7 +4505,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4517,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4530,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4746,7 +4568,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4580,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4593,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -4832,7 +4654,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +4666,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +4679,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -5003,7 +4825,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +4837,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +4850,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -5066,6 +4888,102 @@ func (x *Embargo) GetEnded() uint64 {
 	return 0
 }
 
+// Refiling says that shards still have a huge repository's files under an earlier access.Word than its own.
+type Refiling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Filed uint32                 `protobuf:"fixed32,2,opt,name=filed,proto3" json:"filed,omitempty"`
+	// It holds at the epochs in [began, ended). ended is zero while shards rehearse it.
+	Began uint64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	Ended uint64 `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Until it ends: the repository's own Word, and the epoch that gave it that.
+	Word    uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
+	Changed uint64 `protobuf:"varint,6,opt,name=changed,proto3" json:"changed,omitempty"`
+	// Meta.age_us as it began.
+	BeganAgeUs    uint64 `protobuf:"varint,7,opt,name=began_age_us,json=beganAgeUs,proto3" json:"began_age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refiling) Reset() {
+	*x = Refiling{}
+	mi := &file_log_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refiling) ProtoMessage() {}
+
+func (x *Refiling) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
+func (*Refiling) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Refiling) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *Refiling) GetFiled() uint32 {
+	if x != nil {
+		return x.Filed
+	}
+	return 0
+}
+
+func (x *Refiling) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Refiling) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Refiling) GetWord() uint32 {
+	if x != nil {
+		return x.Word
+	}
+	return 0
+}
+
+func (x *Refiling) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Refiling) GetBeganAgeUs() uint64 {
+	if x != nil {
+		return x.BeganAgeUs
+	}
+	return 0
+}
+
 // ReaderList is the catalog's row for one owner's set of readers.
 type ReaderList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -5079,7 +4997,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5009,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5022,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -5143,7 +5061,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5155,7 +5073,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5168,7 +5086,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -5213,14 +5131,16 @@ type Push struct {
 	// It changes a damaged repository, so it may name content that is lost. A shard leaves those files out.
 	ToDamaged bool `protobuf:"varint,7,opt,name=to_damaged,json=toDamaged,proto3" json:"to_damaged,omitempty"`
 	// A gateway made it to heal a damaged repository. It may name content that only some other replica's disk has.
-	Refill        bool `protobuf:"varint,8,opt,name=refill,proto3" json:"refill,omitempty"`
+	Refill bool `protobuf:"varint,8,opt,name=refill,proto3" json:"refill,omitempty"`
+	// The entry that publishes it clears its repository first.
+	Replaces      bool `protobuf:"varint,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5232,7 +5152,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5165,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5304,6 +5224,13 @@ func (x *Push) GetRefill() bool {
 	return false
 }
 
+func (x *Push) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 // PushRow is the catalog's row for a recent push.
 type PushRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5327,7 +5254,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5266,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5279,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5492,15 +5419,15 @@ type Meta struct {
 	StoreMarker *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// As Batch.resigns in the newest Batch.
 	Resigned bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
-	// Oldest first.
-	PutOff        []*PutOff `protobuf:"bytes,231,rep,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// age_us when a Refiling last began with no other running.
+	RefilingSinceUs uint64 `protobuf:"varint,232,opt,name=refiling_since_us,json=refilingSinceUs,proto3" json:"refiling_since_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5439,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5452,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -5829,11 +5756,11 @@ func (x *Meta) GetResigned() bool {
 	return false
 }
 
-func (x *Meta) GetPutOff() []*PutOff {
+func (x *Meta) GetRefilingSinceUs() uint64 {
 	if x != nil {
-		return x.PutOff
+		return x.RefilingSinceUs
 	}
-	return nil
+	return 0
 }
 
 // Update is what one log entry means to shard processes.
@@ -5874,7 +5801,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5886,7 +5813,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5899,7 +5826,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -6030,16 +5957,18 @@ func (x *Update) GetFormat() uint32 {
 
 // AccessChange gives a repository a new access.Word. Zero deletes it.
 type AccessChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Word          uint32                 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Word  uint32                 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
+	// If not zero, shards keep the files under this Word until a later change without it: see Refiling.
+	StaysFiled    uint32 `protobuf:"fixed32,3,opt,name=stays_filed,json=staysFiled,proto3" json:"stays_filed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +5980,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +5993,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -6081,6 +6010,13 @@ func (x *AccessChange) GetWord() uint32 {
 	return 0
 }
 
+func (x *AccessChange) GetStaysFiled() uint32 {
+	if x != nil {
+		return x.StaysFiled
+	}
+	return 0
+}
+
 type ListOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint32                 `protobuf:"varint,1,opt,name=list,proto3" json:"list,omitempty"`
@@ -6091,7 +6027,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6039,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6052,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -6145,7 +6081,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6093,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6106,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6205,7 +6141,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6217,7 +6153,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6230,7 +6166,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6285,7 +6221,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6297,7 +6233,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6310,7 +6246,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6337,7 +6273,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6285,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6298,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6384,7 +6320,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6396,7 +6332,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6409,7 +6345,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Release) GetVersion() string {
@@ -6431,7 +6367,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\"\xd8\a\n" +
+	"sync.proto\"\x80\b\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -6440,7 +6376,8 @@ const file_log_proto_rawDesc = "" +
 	"elapsed_us\x18n \x01(\x04R\telapsedUs\x12'\n" +
 	"\acluster\x18\x04 \x01(\v2\r.spur.ClusterR\acluster\x12)\n" +
 	"\bcommands\x18\x05 \x03(\v2\r.spur.CommandR\bcommands\x12\x18\n" +
-	"\apublish\x18\x06 \x03(\x04R\apublish\x12\x18\n" +
+	"\apublish\x18\x06 \x03(\x04R\apublish\x12&\n" +
+	"\x0erefile_through\x18\xe8\x01 \x01(\x04R\rrefileThrough\x12\x18\n" +
 	"\avisible\x18\a \x01(\x04R\avisible\x12)\n" +
 	"\x10snapshot_horizon\x18\b \x01(\x04R\x0fsnapshotHorizon\x12%\n" +
 	"\x0eobject_horizon\x18\t \x01(\x04R\robjectHorizon\x12 \n" +
@@ -6524,7 +6461,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xf3\f\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xcb\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -6568,17 +6505,16 @@ const file_log_proto_rawDesc = "" +
 	"madeAtHash\x12\x19\n" +
 	"\x05store\x18x \x01(\x06H\x01R\x05store\x88\x01\x01\x12\x13\n" +
 	"\x04pass\x18\x9b\x01 \x01(\x04R\x04pass\x12*\n" +
-	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growth\x12.\n" +
-	"\trehearsal\x18\xe7\x01 \x01(\v2\x0f.spur.RehearsalR\trehearsalB\x06\n" +
+	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growthB\x06\n" +
 	"\x04kindB\b\n" +
-	"\x06_store\"@\n" +
+	"\x06_storeJ\x06\b\xe7\x01\x10\xe8\x01\"@\n" +
 	"\vTableGrowth\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x1b\n" +
 	"\tper_shard\x18\x02 \x01(\x04R\bperShard\"Z\n" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xb6\x02\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x8c\x02\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -6588,19 +6524,7 @@ const file_log_proto_rawDesc = "" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\x120\n" +
-	"\vto_rehearse\x18\xe7\x01 \x01(\v2\x0e.spur.RefilingR\n" +
-	"toRehearse\"4\n" +
-	"\bRefiling\x12\x14\n" +
-	"\x05repos\x18\x01 \x03(\rR\x05repos\x12\x12\n" +
-	"\x04word\x18\x02 \x01(\aR\x04word\"b\n" +
-	"\tRehearsal\x12\"\n" +
-	"\x04done\x18\x01 \x01(\v2\x0e.spur.RefilingR\x04done\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12\x17\n" +
-	"\ais_over\x18\x03 \x01(\bR\x06isOver\"9\n" +
-	"\x06PutOff\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\x12\x15\n" +
-	"\x06due_us\x18\x02 \x01(\x04R\x05dueUs\"B\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEndedJ\x06\b\xe7\x01\x10\xe8\x01\"B\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -6894,7 +6818,16 @@ const file_log_proto_rawDesc = "" +
 	"pushNumber\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\aR\x06before\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x04R\x05began\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x04R\x05ended\"V\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xb0\x01\n" +
+	"\bRefiling\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x14\n" +
+	"\x05filed\x18\x02 \x01(\aR\x05filed\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x04R\x05began\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12\x12\n" +
+	"\x04word\x18\x05 \x01(\aR\x04word\x12\x18\n" +
+	"\achanged\x18\x06 \x01(\x04R\achanged\x12 \n" +
+	"\fbegan_age_us\x18\a \x01(\x04R\n" +
+	"beganAgeUs\"V\n" +
 	"\n" +
 	"ReaderList\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
@@ -6907,7 +6840,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vobject_size\x18\x03 \x01(\x04R\n" +
 	"objectSize\x12\x12\n" +
-	"\x04salt\x18\x04 \x01(\aR\x04salt\"\xe3\x01\n" +
+	"\x04salt\x18\x04 \x01(\aR\x04salt\"\xff\x01\n" +
 	"\x04Push\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
@@ -6917,7 +6850,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eself_contained\x18\x06 \x01(\bR\rselfContained\x12\x1d\n" +
 	"\n" +
 	"to_damaged\x18\a \x01(\bR\ttoDamaged\x12\x16\n" +
-	"\x06refill\x18\b \x01(\bR\x06refill\"\xc8\x02\n" +
+	"\x06refill\x18\b \x01(\bR\x06refill\x12\x1a\n" +
+	"\breplaces\x18\t \x01(\bR\breplaces\"\xc8\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
@@ -6930,7 +6864,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xc3\v\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd0\v\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -6981,8 +6915,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x19\n" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
-	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12&\n" +
-	"\aput_off\x18\xe7\x01 \x03(\v2\f.spur.PutOffR\x06putOff\"\x93\x04\n" +
+	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12+\n" +
+	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUsJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -7003,10 +6937,12 @@ const file_log_proto_rawDesc = "" +
 	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x17\n" +
 	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"6\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"W\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
-	"\x04word\x18\x02 \x01(\aR\x04word\"5\n" +
+	"\x04word\x18\x02 \x01(\aR\x04word\x12\x1f\n" +
+	"\vstays_filed\x18\x03 \x01(\aR\n" +
+	"staysFiled\"5\n" +
 	"\tListOwner\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\rR\x04list\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"E\n" +
@@ -7044,7 +6980,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -7059,150 +6995,144 @@ var file_log_proto_goTypes = []any{
 	(*TableGrowth)(nil),      // 10: spur.TableGrowth
 	(*Precondition)(nil),     // 11: spur.Precondition
 	(*Result)(nil),           // 12: spur.Result
-	(*Refiling)(nil),         // 13: spur.Refiling
-	(*Rehearsal)(nil),        // 14: spur.Rehearsal
-	(*PutOff)(nil),           // 15: spur.PutOff
-	(*AwaitedPush)(nil),      // 16: spur.AwaitedPush
-	(*Refusal)(nil),          // 17: spur.Refusal
-	(*SetRepo)(nil),          // 18: spur.SetRepo
-	(*Origin)(nil),           // 19: spur.Origin
-	(*Readers)(nil),          // 20: spur.Readers
-	(*DeleteRepo)(nil),       // 21: spur.DeleteRepo
-	(*FormerName)(nil),       // 22: spur.FormerName
-	(*SetTeam)(nil),          // 23: spur.SetTeam
-	(*DraftTeam)(nil),        // 24: spur.DraftTeam
-	(*Roster)(nil),           // 25: spur.Roster
-	(*RosterDraft)(nil),      // 26: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 27: spur.ChangeTeam
-	(*AddToken)(nil),         // 28: spur.AddToken
-	(*RevokeTokens)(nil),     // 29: spur.RevokeTokens
-	(*Accept)(nil),           // 30: spur.Accept
-	(*Commit)(nil),           // 31: spur.Commit
-	(*Run)(nil),              // 32: spur.Run
-	(*BundleRef)(nil),        // 33: spur.BundleRef
-	(*MoveTree)(nil),         // 34: spur.MoveTree
-	(*Checkpoint)(nil),       // 35: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 36: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 37: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 38: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 39: spur.ReportLostEntry
-	(*ForgetGarbage)(nil),    // 40: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 41: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 42: spur.Renewal
-	(*LostPush)(nil),         // 43: spur.LostPush
-	(*MarkShardRepos)(nil),   // 44: spur.MarkShardRepos
-	(*Damage)(nil),           // 45: spur.Damage
-	(*SetShape)(nil),         // 46: spur.SetShape
-	(*SetSpeeds)(nil),        // 47: spur.SetSpeeds
-	(*Drain)(nil),            // 48: spur.Drain
-	(*Node)(nil),             // 49: spur.Node
-	(*Placement)(nil),        // 50: spur.Placement
-	(*StandIn)(nil),          // 51: spur.StandIn
-	(*RefTotals)(nil),        // 52: spur.RefTotals
-	(*Repo)(nil),             // 53: spur.Repo
-	(*Embargo)(nil),          // 54: spur.Embargo
-	(*ReaderList)(nil),       // 55: spur.ReaderList
-	(*Hold)(nil),             // 56: spur.Hold
-	(*Push)(nil),             // 57: spur.Push
-	(*PushRow)(nil),          // 58: spur.PushRow
-	(*Meta)(nil),             // 59: spur.Meta
-	(*Update)(nil),           // 60: spur.Update
-	(*AccessChange)(nil),     // 61: spur.AccessChange
-	(*ListOwner)(nil),        // 62: spur.ListOwner
-	(*Slice)(nil),            // 63: spur.Slice
-	(*Op)(nil),               // 64: spur.Op
-	(*Blob)(nil),             // 65: spur.Blob
-	(*FinishUpgrade)(nil),    // 66: spur.FinishUpgrade
-	(*Release)(nil),          // 67: spur.Release
-	nil,                      // 68: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 69: spur.ReportSync
-	(*RetireSync)(nil),       // 70: spur.RetireSync
-	(*BeginPass)(nil),        // 71: spur.BeginPass
-	(*FinishPass)(nil),       // 72: spur.FinishPass
-	(*ResetPermissions)(nil), // 73: spur.ResetPermissions
-	(*Permissions)(nil),      // 74: spur.Permissions
+	(*AwaitedPush)(nil),      // 13: spur.AwaitedPush
+	(*Refusal)(nil),          // 14: spur.Refusal
+	(*SetRepo)(nil),          // 15: spur.SetRepo
+	(*Origin)(nil),           // 16: spur.Origin
+	(*Readers)(nil),          // 17: spur.Readers
+	(*DeleteRepo)(nil),       // 18: spur.DeleteRepo
+	(*FormerName)(nil),       // 19: spur.FormerName
+	(*SetTeam)(nil),          // 20: spur.SetTeam
+	(*DraftTeam)(nil),        // 21: spur.DraftTeam
+	(*Roster)(nil),           // 22: spur.Roster
+	(*RosterDraft)(nil),      // 23: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 24: spur.ChangeTeam
+	(*AddToken)(nil),         // 25: spur.AddToken
+	(*RevokeTokens)(nil),     // 26: spur.RevokeTokens
+	(*Accept)(nil),           // 27: spur.Accept
+	(*Commit)(nil),           // 28: spur.Commit
+	(*Run)(nil),              // 29: spur.Run
+	(*BundleRef)(nil),        // 30: spur.BundleRef
+	(*MoveTree)(nil),         // 31: spur.MoveTree
+	(*Checkpoint)(nil),       // 32: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 33: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 34: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 35: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 36: spur.ReportLostEntry
+	(*ForgetGarbage)(nil),    // 37: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 38: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 39: spur.Renewal
+	(*LostPush)(nil),         // 40: spur.LostPush
+	(*MarkShardRepos)(nil),   // 41: spur.MarkShardRepos
+	(*Damage)(nil),           // 42: spur.Damage
+	(*SetShape)(nil),         // 43: spur.SetShape
+	(*SetSpeeds)(nil),        // 44: spur.SetSpeeds
+	(*Drain)(nil),            // 45: spur.Drain
+	(*Node)(nil),             // 46: spur.Node
+	(*Placement)(nil),        // 47: spur.Placement
+	(*StandIn)(nil),          // 48: spur.StandIn
+	(*RefTotals)(nil),        // 49: spur.RefTotals
+	(*Repo)(nil),             // 50: spur.Repo
+	(*Embargo)(nil),          // 51: spur.Embargo
+	(*Refiling)(nil),         // 52: spur.Refiling
+	(*ReaderList)(nil),       // 53: spur.ReaderList
+	(*Hold)(nil),             // 54: spur.Hold
+	(*Push)(nil),             // 55: spur.Push
+	(*PushRow)(nil),          // 56: spur.PushRow
+	(*Meta)(nil),             // 57: spur.Meta
+	(*Update)(nil),           // 58: spur.Update
+	(*AccessChange)(nil),     // 59: spur.AccessChange
+	(*ListOwner)(nil),        // 60: spur.ListOwner
+	(*Slice)(nil),            // 61: spur.Slice
+	(*Op)(nil),               // 62: spur.Op
+	(*Blob)(nil),             // 63: spur.Blob
+	(*FinishUpgrade)(nil),    // 64: spur.FinishUpgrade
+	(*Release)(nil),          // 65: spur.Release
+	nil,                      // 66: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 67: spur.ReportSync
+	(*RetireSync)(nil),       // 68: spur.RetireSync
+	(*BeginPass)(nil),        // 69: spur.BeginPass
+	(*FinishPass)(nil),       // 70: spur.FinishPass
+	(*ResetPermissions)(nil), // 71: spur.ResetPermissions
+	(*Permissions)(nil),      // 72: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	9,  // 1: spur.Batch.commands:type_name -> spur.Command
-	49, // 2: spur.Batch.nodes:type_name -> spur.Node
-	50, // 3: spur.Batch.placements:type_name -> spur.Placement
+	46, // 2: spur.Batch.nodes:type_name -> spur.Node
+	47, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	43, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	40, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	7,  // 7: spur.Batch.splits:type_name -> spur.Splits
 	4,  // 8: spur.Generation.superseded:type_name -> spur.WriterEnd
 	6,  // 9: spur.LogTail.cluster:type_name -> spur.Cluster
-	35, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	32, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
 	7,  // 11: spur.Cluster.splits:type_name -> spur.Splits
 	8,  // 12: spur.Cluster.growth:type_name -> spur.Growth
-	18, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
-	21, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	23, // 15: spur.Command.set_team:type_name -> spur.SetTeam
-	28, // 16: spur.Command.add_token:type_name -> spur.AddToken
-	29, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	30, // 18: spur.Command.accept:type_name -> spur.Accept
-	34, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
-	38, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	48, // 21: spur.Command.drain:type_name -> spur.Drain
-	27, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
-	24, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
-	41, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	44, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	40, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	39, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	69, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	70, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	66, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	71, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	72, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	73, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	46, // 34: spur.Command.set_shape:type_name -> spur.SetShape
-	47, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	15, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
+	18, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	20, // 15: spur.Command.set_team:type_name -> spur.SetTeam
+	25, // 16: spur.Command.add_token:type_name -> spur.AddToken
+	26, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	27, // 18: spur.Command.accept:type_name -> spur.Accept
+	31, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
+	35, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	45, // 21: spur.Command.drain:type_name -> spur.Drain
+	24, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
+	21, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
+	38, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	41, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	37, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	36, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	67, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	68, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	64, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	69, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	70, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	71, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	43, // 34: spur.Command.set_shape:type_name -> spur.SetShape
+	44, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	11, // 36: spur.Command.precondition:type_name -> spur.Precondition
 	10, // 37: spur.Command.growth:type_name -> spur.TableGrowth
-	14, // 38: spur.Command.rehearsal:type_name -> spur.Rehearsal
-	17, // 39: spur.Result.refusal:type_name -> spur.Refusal
-	16, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
-	13, // 41: spur.Result.to_rehearse:type_name -> spur.Refiling
-	13, // 42: spur.Rehearsal.done:type_name -> spur.Refiling
-	20, // 43: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 44: spur.SetRepo.origin:type_name -> spur.Origin
-	19, // 45: spur.FormerName.origin:type_name -> spur.Origin
-	26, // 46: spur.Roster.draft:type_name -> spur.RosterDraft
-	31, // 47: spur.Accept.commit:type_name -> spur.Commit
-	33, // 48: spur.Accept.bundles:type_name -> spur.BundleRef
-	19, // 49: spur.Accept.origin:type_name -> spur.Origin
-	18, // 50: spur.Accept.settings:type_name -> spur.SetRepo
-	32, // 51: spur.Commit.tree:type_name -> spur.Run
-	32, // 52: spur.MoveTree.tree:type_name -> spur.Run
-	36, // 53: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	35, // 54: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	36, // 55: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	35, // 56: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	68, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	51, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
-	31, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
-	31, // 60: spur.Repo.indexed:type_name -> spur.Commit
-	19, // 61: spur.Repo.origin:type_name -> spur.Origin
-	33, // 62: spur.Push.bundles:type_name -> spur.BundleRef
-	57, // 63: spur.PushRow.push:type_name -> spur.Push
-	31, // 64: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 65: spur.Meta.cluster:type_name -> spur.Cluster
-	74, // 66: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 67: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 68: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	15, // 69: spur.Meta.put_off:type_name -> spur.PutOff
-	62, // 70: spur.Update.lists:type_name -> spur.ListOwner
-	61, // 71: spur.Update.access:type_name -> spur.AccessChange
-	57, // 72: spur.Update.accepted:type_name -> spur.Push
-	64, // 73: spur.Slice.ops:type_name -> spur.Op
-	65, // 74: spur.Slice.blobs:type_name -> spur.Blob
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	14, // 38: spur.Result.refusal:type_name -> spur.Refusal
+	13, // 39: spur.Result.awaited:type_name -> spur.AwaitedPush
+	17, // 40: spur.SetRepo.readers:type_name -> spur.Readers
+	16, // 41: spur.SetRepo.origin:type_name -> spur.Origin
+	16, // 42: spur.FormerName.origin:type_name -> spur.Origin
+	23, // 43: spur.Roster.draft:type_name -> spur.RosterDraft
+	28, // 44: spur.Accept.commit:type_name -> spur.Commit
+	30, // 45: spur.Accept.bundles:type_name -> spur.BundleRef
+	16, // 46: spur.Accept.origin:type_name -> spur.Origin
+	15, // 47: spur.Accept.settings:type_name -> spur.SetRepo
+	29, // 48: spur.Commit.tree:type_name -> spur.Run
+	29, // 49: spur.MoveTree.tree:type_name -> spur.Run
+	33, // 50: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	32, // 51: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	33, // 52: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	32, // 53: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	66, // 54: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	48, // 55: spur.Placement.stand_ins:type_name -> spur.StandIn
+	28, // 56: spur.Repo.acknowledged:type_name -> spur.Commit
+	28, // 57: spur.Repo.indexed:type_name -> spur.Commit
+	16, // 58: spur.Repo.origin:type_name -> spur.Origin
+	30, // 59: spur.Push.bundles:type_name -> spur.BundleRef
+	55, // 60: spur.PushRow.push:type_name -> spur.Push
+	28, // 61: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 62: spur.Meta.cluster:type_name -> spur.Cluster
+	72, // 63: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 64: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 65: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	60, // 66: spur.Update.lists:type_name -> spur.ListOwner
+	59, // 67: spur.Update.access:type_name -> spur.AccessChange
+	55, // 68: spur.Update.accepted:type_name -> spur.Push
+	62, // 69: spur.Slice.ops:type_name -> spur.Op
+	63, // 70: spur.Slice.blobs:type_name -> spur.Blob
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7238,15 +7168,15 @@ func file_log_proto_init() {
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
 	}
-	file_log_proto_msgTypes[18].OneofWrappers = []any{}
-	file_log_proto_msgTypes[38].OneofWrappers = []any{}
+	file_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_log_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

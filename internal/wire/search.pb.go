@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19, 0}
+	return file_search_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // View is a query, with who asks and when.
@@ -109,6 +109,8 @@ type View struct {
 	AccessHash uint64 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	// The repositories that are being made public at E, and that the caller can read, in order of id. They rank as public ones.
 	Opening []*OpeningRepo `protobuf:"bytes,12,rep,name=opening,proto3" json:"opening,omitempty"`
+	// In order of id: the repositories that have a Refiling at content_epoch, if the caller may read the Word that they are filed under.
+	Filed []*FiledRepo `protobuf:"bytes,232,rep,name=filed,proto3" json:"filed,omitempty"`
 	// Present if the query has a ref: term. Without it, no location of a ref counts.
 	Refs          *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -246,6 +248,13 @@ func (x *View) GetAccessHash() uint64 {
 func (x *View) GetOpening() []*OpeningRepo {
 	if x != nil {
 		return x.Opening
+	}
+	return nil
+}
+
+func (x *View) GetFiled() []*FiledRepo {
+	if x != nil {
+		return x.Filed
 	}
 	return nil
 }
@@ -421,6 +430,59 @@ func (x *OpeningRepo) GetStars() uint32 {
 	return 0
 }
 
+type FiledRepo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Refiling.filed.
+	Word          uint32 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FiledRepo) Reset() {
+	*x = FiledRepo{}
+	mi := &file_search_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FiledRepo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FiledRepo) ProtoMessage() {}
+
+func (x *FiledRepo) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FiledRepo.ProtoReflect.Descriptor instead.
+func (*FiledRepo) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FiledRepo) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FiledRepo) GetWord() uint32 {
+	if x != nil {
+		return x.Word
+	}
+	return 0
+}
+
 type RepoSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A Roaring bitmap.
@@ -433,7 +495,7 @@ type RepoSet struct {
 
 func (x *RepoSet) Reset() {
 	*x = RepoSet{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +507,7 @@ func (x *RepoSet) String() string {
 func (*RepoSet) ProtoMessage() {}
 
 func (x *RepoSet) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +520,7 @@ func (x *RepoSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoSet.ProtoReflect.Descriptor instead.
 func (*RepoSet) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RepoSet) GetRepos() []byte {
@@ -488,7 +550,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +562,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +575,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Caller) GetAdmin() bool {
@@ -577,7 +639,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +651,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +664,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchRequest) GetView() *View {
@@ -736,7 +798,7 @@ type Scans struct {
 
 func (x *Scans) Reset() {
 	*x = Scans{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +810,7 @@ func (x *Scans) String() string {
 func (*Scans) ProtoMessage() {}
 
 func (x *Scans) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +823,7 @@ func (x *Scans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scans.ProtoReflect.Descriptor instead.
 func (*Scans) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scans) GetAnswered() []uint32 {
@@ -807,7 +869,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +881,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +894,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -894,7 +956,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +968,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +981,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -966,7 +1028,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1040,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1053,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -1094,7 +1156,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1168,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1181,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Load) GetCores() float64 {
@@ -1163,7 +1225,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1237,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1250,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -1232,7 +1294,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1306,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1319,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -1314,7 +1376,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1388,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1401,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1432,7 +1494,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1506,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1519,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1487,7 +1549,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1561,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1574,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1560,7 +1622,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1634,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1647,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1650,7 +1712,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1724,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1737,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1725,7 +1787,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1799,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1812,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -1820,7 +1882,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1894,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1907,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -1909,7 +1971,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1983,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1996,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -1972,7 +2034,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2046,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2059,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Group) GetId() uint32 {
@@ -2050,7 +2112,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2124,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2137,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -2153,7 +2215,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2227,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2240,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -2221,7 +2283,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2295,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2308,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -2314,7 +2376,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2388,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2401,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2394,7 +2456,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2468,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2481,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2449,7 +2511,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2523,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2536,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{28}
+	return file_search_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2527,7 +2589,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2601,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2614,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{29}
+	return file_search_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2640,7 +2702,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2714,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2727,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{30}
+	return file_search_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2733,7 +2795,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2807,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2820,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{31}
+	return file_search_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2789,116 +2851,11 @@ func (x *ExportPlace) GetCounted() bool {
 	return false
 }
 
-type RehearseRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Change *Refiling              `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	// The log knows the owner of the change's Word by this epoch.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RehearseRequest) Reset() {
-	*x = RehearseRequest{}
-	mi := &file_search_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RehearseRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RehearseRequest) ProtoMessage() {}
-
-func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
-func (*RehearseRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *RehearseRequest) GetShards() []uint32 {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
-func (x *RehearseRequest) GetChange() *Refiling {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *RehearseRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-type RehearseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RehearseResponse) Reset() {
-	*x = RehearseResponse{}
-	mi := &file_search_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RehearseResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RehearseResponse) ProtoMessage() {}
-
-func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
-func (*RehearseResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *RehearseResponse) GetAnswered() []uint32 {
-	if x != nil {
-		return x.Answered
-	}
-	return nil
-}
-
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\x1a\tlog.proto\"\x8e\x04\n" +
+	"\fsearch.proto\x12\x04spur\"\xb6\x04\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2918,7 +2875,8 @@ const file_search_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vaccess_hash\x18Z \x01(\x06R\n" +
 	"accessHash\x12+\n" +
-	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopening\x12\"\n" +
+	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopening\x12&\n" +
+	"\x05filed\x18\xe8\x01 \x03(\v2\x0f.spur.FiledRepoR\x05filed\x12\"\n" +
 	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refsJ\x04\b(\x10)\"r\n" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
@@ -2928,7 +2886,10 @@ const file_search_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\vOpeningRepo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05stars\x18\x02 \x01(\rR\x05stars\"3\n" +
+	"\x05stars\x18\x02 \x01(\rR\x05stars\"/\n" +
+	"\tFiledRepo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04word\x18\x02 \x01(\aR\x04word\"3\n" +
 	"\aRepoSet\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
@@ -3166,20 +3127,13 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted\"g\n" +
-	"\x0fRehearseRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12&\n" +
-	"\x06change\x18\x02 \x01(\v2\x0e.spur.RefilingR\x06change\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\".\n" +
-	"\x10RehearseResponse\x12\x1a\n" +
-	"\banswered\x18\x01 \x03(\rR\banswered2\xbd\x02\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted2\x82\x02\n" +
 	"\x06Shards\x12*\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\v.spur.Scans\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
 	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x123\n" +
-	"\x06Digest\x12\x13.spur.DigestRequest\x1a\x14.spur.DigestResponse\x129\n" +
-	"\bRehearse\x12\x15.spur.RehearseRequest\x1a\x16.spur.RehearseResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x06Digest\x12\x13.spur.DigestRequest\x1a\x14.spur.DigestResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_search_proto_rawDescOnce sync.Once
@@ -3194,101 +3148,97 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_search_proto_goTypes = []any{
-	(CountRequest_By)(0),     // 0: spur.CountRequest.By
-	(*View)(nil),             // 1: spur.View
-	(*RefScope)(nil),         // 2: spur.RefScope
-	(*RefTerm)(nil),          // 3: spur.RefTerm
-	(*OpeningRepo)(nil),      // 4: spur.OpeningRepo
-	(*RepoSet)(nil),          // 5: spur.RepoSet
-	(*Caller)(nil),           // 6: spur.Caller
-	(*SearchRequest)(nil),    // 7: spur.SearchRequest
-	(*Scans)(nil),            // 8: spur.Scans
-	(*SearchResponse)(nil),   // 9: spur.SearchResponse
-	(*Hit)(nil),              // 10: spur.Hit
-	(*Work)(nil),             // 11: spur.Work
-	(*Load)(nil),             // 12: spur.Load
-	(*Detail)(nil),           // 13: spur.Detail
-	(*FetchRequest)(nil),     // 14: spur.FetchRequest
-	(*Want)(nil),             // 15: spur.Want
-	(*Pending)(nil),          // 16: spur.Pending
-	(*FetchResponse)(nil),    // 17: spur.FetchResponse
-	(*File)(nil),             // 18: spur.File
-	(*Location)(nil),         // 19: spur.Location
-	(*CountRequest)(nil),     // 20: spur.CountRequest
-	(*CountResponse)(nil),    // 21: spur.CountResponse
-	(*ShardCount)(nil),       // 22: spur.ShardCount
-	(*Group)(nil),            // 23: spur.Group
-	(*LookupRequest)(nil),    // 24: spur.LookupRequest
-	(*LookupResponse)(nil),   // 25: spur.LookupResponse
-	(*Found)(nil),            // 26: spur.Found
-	(*DigestRequest)(nil),    // 27: spur.DigestRequest
-	(*DigestResponse)(nil),   // 28: spur.DigestResponse
-	(*RepoDigest)(nil),       // 29: spur.RepoDigest
-	(*Cursor)(nil),           // 30: spur.Cursor
-	(*ExportCursor)(nil),     // 31: spur.ExportCursor
-	(*ExportPlace)(nil),      // 32: spur.ExportPlace
-	(*RehearseRequest)(nil),  // 33: spur.RehearseRequest
-	(*RehearseResponse)(nil), // 34: spur.RehearseResponse
-	nil,                      // 35: spur.SearchRequest.ResumeEntry
-	nil,                      // 36: spur.SearchResponse.OversizedEntry
-	nil,                      // 37: spur.CountResponse.OversizedEntry
-	(*Refiling)(nil),         // 38: spur.Refiling
+	(CountRequest_By)(0),   // 0: spur.CountRequest.By
+	(*View)(nil),           // 1: spur.View
+	(*RefScope)(nil),       // 2: spur.RefScope
+	(*RefTerm)(nil),        // 3: spur.RefTerm
+	(*OpeningRepo)(nil),    // 4: spur.OpeningRepo
+	(*FiledRepo)(nil),      // 5: spur.FiledRepo
+	(*RepoSet)(nil),        // 6: spur.RepoSet
+	(*Caller)(nil),         // 7: spur.Caller
+	(*SearchRequest)(nil),  // 8: spur.SearchRequest
+	(*Scans)(nil),          // 9: spur.Scans
+	(*SearchResponse)(nil), // 10: spur.SearchResponse
+	(*Hit)(nil),            // 11: spur.Hit
+	(*Work)(nil),           // 12: spur.Work
+	(*Load)(nil),           // 13: spur.Load
+	(*Detail)(nil),         // 14: spur.Detail
+	(*FetchRequest)(nil),   // 15: spur.FetchRequest
+	(*Want)(nil),           // 16: spur.Want
+	(*Pending)(nil),        // 17: spur.Pending
+	(*FetchResponse)(nil),  // 18: spur.FetchResponse
+	(*File)(nil),           // 19: spur.File
+	(*Location)(nil),       // 20: spur.Location
+	(*CountRequest)(nil),   // 21: spur.CountRequest
+	(*CountResponse)(nil),  // 22: spur.CountResponse
+	(*ShardCount)(nil),     // 23: spur.ShardCount
+	(*Group)(nil),          // 24: spur.Group
+	(*LookupRequest)(nil),  // 25: spur.LookupRequest
+	(*LookupResponse)(nil), // 26: spur.LookupResponse
+	(*Found)(nil),          // 27: spur.Found
+	(*DigestRequest)(nil),  // 28: spur.DigestRequest
+	(*DigestResponse)(nil), // 29: spur.DigestResponse
+	(*RepoDigest)(nil),     // 30: spur.RepoDigest
+	(*Cursor)(nil),         // 31: spur.Cursor
+	(*ExportCursor)(nil),   // 32: spur.ExportCursor
+	(*ExportPlace)(nil),    // 33: spur.ExportPlace
+	nil,                    // 34: spur.SearchRequest.ResumeEntry
+	nil,                    // 35: spur.SearchResponse.OversizedEntry
+	nil,                    // 36: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	6,  // 0: spur.View.reader:type_name -> spur.Caller
-	6,  // 1: spur.View.ranker:type_name -> spur.Caller
-	5,  // 2: spur.View.damaged:type_name -> spur.RepoSet
+	7,  // 0: spur.View.reader:type_name -> spur.Caller
+	7,  // 1: spur.View.ranker:type_name -> spur.Caller
+	6,  // 2: spur.View.damaged:type_name -> spur.RepoSet
 	4,  // 3: spur.View.opening:type_name -> spur.OpeningRepo
-	2,  // 4: spur.View.refs:type_name -> spur.RefScope
-	3,  // 5: spur.RefScope.terms:type_name -> spur.RefTerm
-	1,  // 6: spur.SearchRequest.view:type_name -> spur.View
-	13, // 7: spur.SearchRequest.detail:type_name -> spur.Detail
-	35, // 8: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	9,  // 9: spur.Scans.list:type_name -> spur.SearchResponse
-	12, // 10: spur.Scans.load:type_name -> spur.Load
-	10, // 11: spur.SearchResponse.hits:type_name -> spur.Hit
-	36, // 12: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	11, // 13: spur.SearchResponse.work:type_name -> spur.Work
-	18, // 14: spur.Hit.file:type_name -> spur.File
-	1,  // 15: spur.FetchRequest.view:type_name -> spur.View
-	15, // 16: spur.FetchRequest.wants:type_name -> spur.Want
-	13, // 17: spur.FetchRequest.detail:type_name -> spur.Detail
-	19, // 18: spur.Want.after_location:type_name -> spur.Location
-	16, // 19: spur.Want.pending:type_name -> spur.Pending
-	18, // 20: spur.FetchResponse.files:type_name -> spur.File
-	11, // 21: spur.FetchResponse.work:type_name -> spur.Work
-	19, // 22: spur.File.locations:type_name -> spur.Location
-	15, // 23: spur.File.rest:type_name -> spur.Want
-	1,  // 24: spur.CountRequest.view:type_name -> spur.View
-	0,  // 25: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	22, // 26: spur.CountResponse.counts:type_name -> spur.ShardCount
-	37, // 27: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	11, // 28: spur.CountResponse.work:type_name -> spur.Work
-	23, // 29: spur.ShardCount.groups:type_name -> spur.Group
-	15, // 30: spur.LookupRequest.wants:type_name -> spur.Want
-	26, // 31: spur.LookupResponse.found:type_name -> spur.Found
-	11, // 32: spur.LookupResponse.work:type_name -> spur.Work
-	29, // 33: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	30, // 34: spur.ExportCursor.search:type_name -> spur.Cursor
-	32, // 35: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	15, // 36: spur.ExportPlace.partly:type_name -> spur.Want
-	38, // 37: spur.RehearseRequest.change:type_name -> spur.Refiling
-	7,  // 38: spur.Shards.Search:input_type -> spur.SearchRequest
-	14, // 39: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	20, // 40: spur.Shards.Count:input_type -> spur.CountRequest
-	24, // 41: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	27, // 42: spur.Shards.Digest:input_type -> spur.DigestRequest
-	33, // 43: spur.Shards.Rehearse:input_type -> spur.RehearseRequest
-	8,  // 44: spur.Shards.Search:output_type -> spur.Scans
-	17, // 45: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	21, // 46: spur.Shards.Count:output_type -> spur.CountResponse
-	25, // 47: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	28, // 48: spur.Shards.Digest:output_type -> spur.DigestResponse
-	34, // 49: spur.Shards.Rehearse:output_type -> spur.RehearseResponse
-	44, // [44:50] is the sub-list for method output_type
-	38, // [38:44] is the sub-list for method input_type
+	5,  // 4: spur.View.filed:type_name -> spur.FiledRepo
+	2,  // 5: spur.View.refs:type_name -> spur.RefScope
+	3,  // 6: spur.RefScope.terms:type_name -> spur.RefTerm
+	1,  // 7: spur.SearchRequest.view:type_name -> spur.View
+	14, // 8: spur.SearchRequest.detail:type_name -> spur.Detail
+	34, // 9: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	10, // 10: spur.Scans.list:type_name -> spur.SearchResponse
+	13, // 11: spur.Scans.load:type_name -> spur.Load
+	11, // 12: spur.SearchResponse.hits:type_name -> spur.Hit
+	35, // 13: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	12, // 14: spur.SearchResponse.work:type_name -> spur.Work
+	19, // 15: spur.Hit.file:type_name -> spur.File
+	1,  // 16: spur.FetchRequest.view:type_name -> spur.View
+	16, // 17: spur.FetchRequest.wants:type_name -> spur.Want
+	14, // 18: spur.FetchRequest.detail:type_name -> spur.Detail
+	20, // 19: spur.Want.after_location:type_name -> spur.Location
+	17, // 20: spur.Want.pending:type_name -> spur.Pending
+	19, // 21: spur.FetchResponse.files:type_name -> spur.File
+	12, // 22: spur.FetchResponse.work:type_name -> spur.Work
+	20, // 23: spur.File.locations:type_name -> spur.Location
+	16, // 24: spur.File.rest:type_name -> spur.Want
+	1,  // 25: spur.CountRequest.view:type_name -> spur.View
+	0,  // 26: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	23, // 27: spur.CountResponse.counts:type_name -> spur.ShardCount
+	36, // 28: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	12, // 29: spur.CountResponse.work:type_name -> spur.Work
+	24, // 30: spur.ShardCount.groups:type_name -> spur.Group
+	16, // 31: spur.LookupRequest.wants:type_name -> spur.Want
+	27, // 32: spur.LookupResponse.found:type_name -> spur.Found
+	12, // 33: spur.LookupResponse.work:type_name -> spur.Work
+	30, // 34: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	31, // 35: spur.ExportCursor.search:type_name -> spur.Cursor
+	33, // 36: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	16, // 37: spur.ExportPlace.partly:type_name -> spur.Want
+	8,  // 38: spur.Shards.Search:input_type -> spur.SearchRequest
+	15, // 39: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	21, // 40: spur.Shards.Count:input_type -> spur.CountRequest
+	25, // 41: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	28, // 42: spur.Shards.Digest:input_type -> spur.DigestRequest
+	9,  // 43: spur.Shards.Search:output_type -> spur.Scans
+	18, // 44: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	22, // 45: spur.Shards.Count:output_type -> spur.CountResponse
+	26, // 46: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	29, // 47: spur.Shards.Digest:output_type -> spur.DigestResponse
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -3299,14 +3249,13 @@ func file_search_proto_init() {
 	if File_search_proto != nil {
 		return
 	}
-	file_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,12 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Shards_Search_FullMethodName   = "/spur.Shards/Search"
-	Shards_Fetch_FullMethodName    = "/spur.Shards/Fetch"
-	Shards_Count_FullMethodName    = "/spur.Shards/Count"
-	Shards_Lookup_FullMethodName   = "/spur.Shards/Lookup"
-	Shards_Digest_FullMethodName   = "/spur.Shards/Digest"
-	Shards_Rehearse_FullMethodName = "/spur.Shards/Rehearse"
+	Shards_Search_FullMethodName = "/spur.Shards/Search"
+	Shards_Fetch_FullMethodName  = "/spur.Shards/Fetch"
+	Shards_Count_FullMethodName  = "/spur.Shards/Count"
+	Shards_Lookup_FullMethodName = "/spur.Shards/Lookup"
+	Shards_Digest_FullMethodName = "/spur.Shards/Digest"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -40,8 +39,6 @@ type ShardsClient interface {
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	Digest(ctx context.Context, in *DigestRequest, opts ...grpc.CallOption) (*DigestResponse, error)
-	// Rehearse returns once the replicas can apply a change of access in a short step.
-	Rehearse(ctx context.Context, in *RehearseRequest, opts ...grpc.CallOption) (*RehearseResponse, error)
 }
 
 type shardsClient struct {
@@ -102,16 +99,6 @@ func (c *shardsClient) Digest(ctx context.Context, in *DigestRequest, opts ...gr
 	return out, nil
 }
 
-func (c *shardsClient) Rehearse(ctx context.Context, in *RehearseRequest, opts ...grpc.CallOption) (*RehearseResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RehearseResponse)
-	err := c.cc.Invoke(ctx, Shards_Rehearse_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -123,8 +110,6 @@ type ShardsServer interface {
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	Digest(context.Context, *DigestRequest) (*DigestResponse, error)
-	// Rehearse returns once the replicas can apply a change of access in a short step.
-	Rehearse(context.Context, *RehearseRequest) (*RehearseResponse, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -149,9 +134,6 @@ func (UnimplementedShardsServer) Lookup(context.Context, *LookupRequest) (*Looku
 }
 func (UnimplementedShardsServer) Digest(context.Context, *DigestRequest) (*DigestResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Digest not implemented")
-}
-func (UnimplementedShardsServer) Rehearse(context.Context, *RehearseRequest) (*RehearseResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Rehearse not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -264,24 +246,6 @@ func _Shards_Digest_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Shards_Rehearse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RehearseRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ShardsServer).Rehearse(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Shards_Rehearse_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ShardsServer).Rehearse(ctx, req.(*RehearseRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -308,10 +272,6 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Digest",
 			Handler:    _Shards_Digest_Handler,
-		},
-		{
-			MethodName: "Rehearse",
-			Handler:    _Shards_Rehearse_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

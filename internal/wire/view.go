@@ -42,3 +42,15 @@ func (v *View) StarsOfOpening(repo uint32) uint32 {
 	}
 	return v.Opening[i].Stars
 }
+
+// FiledWord returns the Word of a repository in v.Filed, and 0 for any other.
+func (v *View) FiledWord(repo uint32) uint32 {
+	i, found := slices.BinarySearchFunc(v.Filed, repo, func(r *FiledRepo, id uint32) int { return cmp.Compare(r.Id, id) })
+	if !found {
+		return 0
+	}
+	return v.Filed[i].Word
+}
+
+// IsDeferred reports whether a change leaves the repository's locations as they are, for now.
+func (a *AccessChange) IsDeferred() bool { return a.StaysFiled != 0 }

@@ -38,8 +38,8 @@ const (
 	FolderEntries = 5_000
 	// GrantWaitTime is how long a change that adds readers waits for earlier pushes to be searchable.
 	GrantWaitTime = 10 * time.Second
-	// RehearsalTime is how long a huge repository's change of access waits for shards to prepare it. A core prepares 400,000 files a second.
-	RehearsalTime = 10 * time.Second
+	// RefilingTime is how long the log waits for shards to rehearse huge repositories' changes of access. A core rehearses 400,000 files a second.
+	RefilingTime = 45 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
 	// Syncs bounds the reports that the catalog looks through for each search.

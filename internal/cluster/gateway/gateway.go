@@ -68,9 +68,8 @@ type Searcher interface {
 type Config struct {
 	Catalog  Catalog
 	Searcher Searcher
-	// Survey and Rehearse are fanout.Router's.
-	Survey   func(context.Context, wire.Point) []fanout.Holders
-	Rehearse func(ctx context.Context, change *wire.Refiling, epoch uint64)
+	// Survey is fanout.Router's.
+	Survey func(context.Context, wire.Point) []fanout.Holders
 	// Queue is shared with the Searcher.
 	Queue    *admit.Queue
 	Ingester *ingest.Ingester

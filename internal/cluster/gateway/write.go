@@ -37,11 +37,9 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	if bytes.Equal(command.ByToken, command.GetRevokeTokens().GetHash()) {
 		command.ByToken = nil
 	}
-	result, err := s.sendRehearsed(c.r.Context(), command, func() (*wire.Result, error) {
-		ctx, cancel := c.briefly()
-		defer cancel()
-		return caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
-	})
+	ctx, cancel := c.briefly()
+	defer cancel()
+	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (r *relocation) listPinned(ctx context.Context, after uint32) (*wire.ListRe
 
 // pinVisible keeps the trees of the visible epoch, and all later ones, until ctx ends.
 func (h *host) pinVisible(ctx context.Context) (wire.Point, error) {
-	begun, err := h.feed.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	begun, err := h.feed.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true})
 	if err != nil {
 		return wire.Point{}, err
 	}

@@ -232,6 +232,7 @@ func (r *replica) apply(s step) bool {
 	if !r.applyOrAwaitContent(s) {
 		return false
 	}
+	r.offerRehearsals()
 	r.applied.Store(s.Epoch)
 	r.moved.Fire()
 	r.feed.progress.Fire()
@@ -317,10 +318,12 @@ func (r *replica) report() *wire.ReplicaReport {
 	stats := r.engine.Stats()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	pushes, underWayFrom := r.pushStates()
+	applied := r.applied.Load() // First, so that the rehearsals that it calls for are known.
+	unrehearsed := r.engine.Unrehearsed()
+	pushes, underWayFrom := r.pushStates(unrehearsed.Pushes)
 	return &wire.ReplicaReport{
-		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: r.applied.Load(),
+		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
 		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes,
+		OutdatedBytes: stats.OutdatedBytes, Unrehearsed: unrehearsed.Refiling,
 	}
 }

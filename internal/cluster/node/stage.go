@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -166,7 +167,8 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
-		r.retire(r.engine.RehearsePublication(s.ctx, s.push.Seq)) // Any other failure only leaves the work to the step.
+		r.engine.FinishStaging(s.push)
+		r.offerRehearsals()
 		r.finish(s)
 	}
 	if s.abandoned.Load() {
@@ -194,7 +196,7 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 }
 
 // pushStates returns ReplicaReport.pushes and under_way_from. The caller holds mu.
-func (r *replica) pushStates() (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
+func (r *replica) pushStates(unrehearsed []uint64) (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
 	if len(r.pending)+len(r.unstaged) == 0 {
 		return nil, 0
 	}
@@ -211,6 +213,8 @@ func (r *replica) pushStates() (exceptions map[uint64]wire.PushState, underWayFr
 		case r.unstaged[seq] != nil:
 		case s.lacks.Load():
 			all = append(all, pushState{seq, wire.PushState_LACKS_CONTENT})
+		case slices.Contains(unrehearsed, seq):
+			all = append(all, pushState{seq, wire.PushState_UNDER_WAY})
 		default:
 			all = append(all, pushState{seq, wire.PushState_STAGED})
 		}

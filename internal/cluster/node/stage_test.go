@@ -18,7 +18,7 @@ func TestABacklogMakesNoReportLonger(t *testing.T) {
 		}
 	}
 	r.pending[failing].failing.Store(true)
-	exceptions, underWayFrom := r.pushStates()
+	exceptions, underWayFrom := r.pushStates(nil)
 	require.Equal(t, map[uint64]wire.PushState{large: wire.PushState_UNDER_WAY, failing: wire.PushState_FAILING}, exceptions)
 	require.EqualValues(t, firstWaiting, underWayFrom)
 }

@@ -59,8 +59,10 @@ func (t *Table) Apply(u *wire.Update) {
 		t.owners.set(l.List, l.Owner)
 	}
 	for _, c := range u.Access {
-		t.remember(change{u.Epoch, c.Repo, Word(t.words.get(c.Repo))})
-		t.words.set(c.Repo, c.Word)
+		if before := t.words.get(c.Repo); before != c.Word { // The end of a refiling repeats the Word.
+			t.remember(change{u.Epoch, c.Repo, Word(before)})
+			t.words.set(c.Repo, c.Word)
+		}
 	}
 	t.forget(u.SnapshotHorizon)
 	t.addHash(u)

@@ -2,7 +2,6 @@ package locations
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/access"
@@ -35,22 +34,6 @@ func (f Filing) OfStaged(e Event) Event {
 		e.Word, e.Owner = f.Word, f.Owner
 	}
 	return e
-}
-
-// Since yields some repositories' events after an epoch, with their tombstones. Those of one location come oldest first.
-func (s Stack) Since(epoch uint64, isWanted func(repo uint32) bool) iter.Seq[Ref] {
-	return func(yield func(Ref) bool) {
-		for _, r := range s {
-			if r.LastEpoch() <= epoch {
-				continue
-			}
-			for n, row := range slices.Backward(r.events) {
-				if r.stamped(row.epoch) > epoch && isWanted(row.repo) && !yield(Ref{r, uint32(n)}) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // IsWorthRefiling reports whether Refile is quicker than Build for so many of the run's positions.

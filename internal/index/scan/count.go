@@ -175,7 +175,7 @@ func (c *counter) add(at locations.Ref) {
 		c.blob.mostFiles = int((c.budget - c.charged()) / c.perFile())
 	}
 	c.blob.files++
-	if c.tally.add(at) {
+	if _, owner := c.settingsOf(at); c.tally.add(at, owner) {
 		c.blob.groups++
 	}
 	if c.err == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {

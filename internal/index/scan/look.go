@@ -161,7 +161,7 @@ func (s *shardView) withhold() {
 // hasListOf reports whether a repository's reader list is one of the caller's.
 func (s *shardView) hasListOf(repo uint32) bool {
 	own := s.run.Ranker.Lists
-	return own != nil && own.Contains(s.Table.Word(repo, s.view.ContentEpoch).List())
+	return own != nil && own.Contains(s.filedWord(repo).List())
 }
 
 // sightOf takes a run of the shard.

@@ -36,8 +36,9 @@ func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, s
 			return r.holdsForRef(term, at.Repo()), 0
 		}
 		return at.Repo() == r.name(term), 0
-	case query.Org:
-		return at.Owner() == r.name(term) && at.Owner() != 0, 0
+	case query.Org, query.Fork, query.Archived:
+		word, owner := r.settingsOf(at)
+		return r.holdsForSettings(term, word, owner), 0
 	case query.Language:
 		return slices.Contains(r.dialects[term], at.Language()), 0
 	case query.Content, query.Symbol, query.Uses:
@@ -76,7 +77,9 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Repo:
 		return s.seenOf(term, in, locations.ListOf(locations.ByRepo, s.name(term)))
 	case query.Org:
-		return s.seenOf(term, in, locations.ListOf(locations.ByOwner, s.name(term)))
+		return s.withSettings(term, in, locations.ListOf(locations.ByOwner, s.name(term)))
+	case query.Fork, query.Archived:
+		return s.withSettings(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	case query.Language:
 		return s.withLanguage(term, in)
 	case query.Content, query.Symbol, query.Uses:

@@ -16,8 +16,8 @@ type tally struct {
 	byKey  map[wire.GroupKey]*wire.Group
 }
 
-// add counts a location, and reports whether it began a group.
-func (t *tally) add(at locations.Ref) (newGroup bool) {
+// add counts an owner's location, and reports whether it began a group.
+func (t *tally) add(at locations.Ref, owner uint32) (newGroup bool) {
 	t.files++
 	var key wire.GroupKey
 	switch t.by {
@@ -26,7 +26,7 @@ func (t *tally) add(at locations.Ref) (newGroup bool) {
 	case wire.CountRequest_REPO:
 		key.ID = at.Repo()
 	case wire.CountRequest_OWNER:
-		key.ID = at.Owner()
+		key.ID = owner
 	case wire.CountRequest_LANGUAGE:
 		key.Language = at.Language()
 	}

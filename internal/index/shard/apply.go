@@ -79,10 +79,10 @@ func (s *Shard) PassOver(step Step) bool {
 	return true
 }
 
-// isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends. The caller holds write.
+// isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends, or a rehearsal. The caller holds write.
 func (s *Shard) isConcernedBy(a *wire.AccessChange) bool {
 	hasLocations := func(r run) bool { return len(r.With(locations.ByRepo, a.Repo)) > 0 }
-	return a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
+	return a.IsDeferred() || len(s.rehearsals) > 0 || a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
 }
 
 // advance moves progress and pending on. The caller holds write and mu.
@@ -115,6 +115,8 @@ type change struct {
 	loose []locations.Event // not yet in added
 	added []run             // in order
 	made  []run             // those that the change must let go of
+	// pushedTo has the repositories of the pushes that it publishes.
+	pushedTo []uint32
 
 	// rehearsed is the rehearsal whose outlook spares the step most work, by so many events. It may be nil.
 	rehearsed *rehearsal
@@ -130,7 +132,7 @@ func (c *change) prepare() error {
 		return err
 	}
 	for _, repo := range c.step.Cleared {
-		if err := c.changeAccess(&wire.AccessChange{Repo: repo}); err != nil {
+		if err := c.clear(repo); err != nil {
 			return err
 		}
 	}
@@ -215,18 +217,17 @@ func (c *change) publish(seq uint64) error {
 	for id := range p.unclassified {
 		return &NoContentError{seq, scan.NoContent(id)}
 	}
-	to := c.filingAt(p.repo, c.step.Epoch)
+	to := c.filingOfPush(p)
+	c.pushedTo = append(c.pushedTo, p.repo)
 	c.auditDue = c.auditDue || p.word.IsPublic() && !to.Word.IsPublic() // Its content was staged in public partitions.
 	runs := p.runs
-	if eventCount(runs) >= rehearsedPush {
-		c.outdateRehearsals(p.repo)
-	}
-	if r := c.rehearsalOf([]uint32{p.repo}, p, to); r.isReady() {
-		runs = runs[len(r.runs):]
+	if r := c.readyRehearsalOf(p); r != nil {
+		runs = runs[r.pushRuns:]
 		if err := c.perform(r); err != nil {
 			return err
 		}
 	}
+	stamp(runs, to.Epoch)
 	if err := c.publishRuns(p, runs, to); err != nil {
 		return err
 	}
@@ -236,7 +237,7 @@ func (c *change) publish(seq uint64) error {
 	return nil
 }
 
-// publishRuns adds one run for each of some that a push has staged.
+// publishRuns adds one run for each of some that a push has staged, and that have the filing's epoch as their stamp.
 func (c *change) publishRuns(p *stagedPush, runs []run, to locations.Filing) error {
 	for _, r := range runs {
 		if to.Word != p.word || to.Owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
@@ -248,7 +249,6 @@ func (c *change) publishRuns(p *stagedPush, runs []run, to locations.Filing) err
 		if err := c.seal(); err != nil {
 			return err
 		}
-		r.SetStamp(to.Epoch)
 		c.added = append(c.added, r)
 	}
 	return nil
@@ -321,4 +321,5 @@ func (c *change) commit() {
 	for _, seq := range c.step.Published {
 		c.unstage(seq)
 	}
+	c.planRehearsals(c.step, append(c.pushedTo, c.step.Cleared...))
 }

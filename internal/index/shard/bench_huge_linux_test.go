@@ -39,12 +39,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 		b.ReportMetric(float64(spent.cpu.Milliseconds()), label+"-ms")
 	}
 	step := func(label string, u *wire.Update) {
-		timed(label+"-rehearsal", func(ctx context.Context) error {
-			if len(u.Published) > 0 {
-				return n.RehearsePublication(ctx, u.Published[0])
-			}
-			return n.Rehearse(ctx, &wire.Refiling{Repos: []uint32{1}, Word: u.Access[0].Word})
-		})
+		timed(label+"-rehearsal", n.Rehearse)
 		timed(label, func(context.Context) error { return n.log(u) })
 		clock = clock.Add(time.Minute)
 		timed(label+"-merges", func(ctx context.Context) error { return maintainNow(ctx, n.Shard) })
@@ -62,12 +57,15 @@ func BenchmarkHugeRepository(b *testing.B) {
 		n.seq++
 		push := &wire.Push{Seq: n.seq, Repo: 1, Bundles: make([]*wire.BundleRef, (len(p.ops)+len(removals)-1)/filesPerSlice+1)}
 		timed(label+"-stage", func(ctx context.Context) error { return n.stageInSlices(ctx, push, p, removals) })
+		n.FinishStaging(push)
 		step(label, &wire.Update{Accepted: []*wire.Push{push}, Published: []uint64{push.Seq}})
 		for _, op := range p.ops {
 			removals = append(removals, &wire.Op{Blob: op.Blob, Path: op.Path, Remove: true})
 		}
 	}
 	become := func(word access.Word) *wire.Update {
+		deferred := &wire.AccessChange{Repo: 1, Word: uint32(word), StaysFiled: uint32(n.table.Word(1, n.table.Epoch()))}
+		require.NoError(b, n.log(&wire.Update{Access: []*wire.AccessChange{deferred}}))
 		return &wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}
 	}
 	step("stars", become(access.Public(1, 100_000)))

@@ -185,7 +185,7 @@ func (h *history) step() {
 	}
 	held := map[uint32]bool{}
 	h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool {
-		held[p.Repo] = held[p.Repo] || h.IntN(3) == 0
+		held[p.Repo] = held[p.Repo] || h.IntN(3) == 0 || slices.Contains(h.refilingAt(h.epoch()), p.Repo)
 		if !held[p.Repo] {
 			h.stageSome(p, len(h.unstaged[p]))
 			u.Published = append(u.Published, p.Seq)
@@ -200,6 +200,9 @@ func (h *history) step() {
 	}
 	if h.IntN(4) == 0 && limit > h.horizon {
 		h.horizon += h.Uint64N(limit - h.horizon + 1)
+		for len(h.refilingAt(h.horizon)) > 0 {
+			h.horizon--
+		}
 	}
 	h.apply(u)
 }
@@ -312,13 +315,14 @@ func (h *history) ask() {
 		req.View.Withheld = h.withheldFrom(run.Ranker, e)
 		req.View.Opening = h.openingAt(e)
 	}
+	h.addRefilings(req.View, run.Ranker)
 	h.check(req, run)
 }
 
 // withheldFrom returns each opening repository whose list a caller lacks, as the catalog does, and a few others.
 func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32) {
 	for _, repo := range slices.Sorted(maps.Keys(h.words)) {
-		word := h.table.Word(repo, epoch)
+		word := h.filedWord(repo, epoch)
 		if word.IsOpening() && !who.CanRead(access.Private(word.List())) || h.IntN(10) == 0 {
 			repos = append(repos, repo)
 		}
@@ -329,7 +333,7 @@ func (h *history) withheldFrom(who access.Reader, epoch uint64) (repos []uint32)
 // openingAt gives each opening repository some stars, from none to the most that count.
 func (h *history) openingAt(epoch uint64) (repos []*wire.OpeningRepo) {
 	for _, repo := range slices.Sorted(maps.Keys(h.words)) {
-		if h.table.Word(repo, epoch).IsOpening() {
+		if h.filedWord(repo, epoch).IsOpening() {
 			repos = append(repos, &wire.OpeningRepo{Id: repo, Stars: 1<<((uint64(repo)+epoch)%16) - 1})
 		}
 	}

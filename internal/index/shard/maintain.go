@@ -41,7 +41,6 @@ func (s *Shard) nextJob() job {
 	s.write.Lock()
 	defer s.write.Unlock()
 	s.expireFormer()
-	s.expireRehearsals()
 	if next := s.nextOutlook(); next != nil {
 		return next
 	}

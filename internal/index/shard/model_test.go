@@ -24,7 +24,8 @@ import (
 type model struct {
 	contents map[blob.ID]text.Text
 	places   []*modelPlace
-	words    map[uint32][]wordSince
+	// filings are words, less the changes that were deferred.
+	words, filings map[uint32][]wordSince
 }
 
 // modelPlace is a location, live from born until died.
@@ -46,8 +47,14 @@ type wordSince struct {
 // ownerOfList is how the tests' reader lists belong to owners.
 func ownerOfList(list uint32) uint32 { return list%3 + 1 }
 
-func (m *model) word(repo uint32, epoch uint64) (w access.Word) {
-	for _, since := range m.words[repo] {
+func (m *model) word(repo uint32, epoch uint64) access.Word { return wordAt(m.words[repo], epoch) }
+
+func (m *model) filedWord(repo uint32, epoch uint64) access.Word {
+	return wordAt(m.filings[repo], epoch)
+}
+
+func wordAt(all []wordSince, epoch uint64) (w access.Word) {
+	for _, since := range all {
 		if since.epoch <= epoch {
 			w = since.word
 		}
@@ -74,7 +81,7 @@ func (m *model) publish(repo uint32, ops []*wire.Op, epoch uint64) {
 
 func (m *model) live(epoch uint64) (live []*modelPlace) {
 	for _, p := range m.places {
-		if p.born <= epoch && epoch < p.died && m.word(p.repo, epoch) != 0 {
+		if p.born <= epoch && epoch < p.died && m.filedWord(p.repo, epoch) != 0 {
 			live = append(live, p)
 		}
 	}
@@ -204,7 +211,7 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 }
 
 func (q *modelQuery) tier(p *modelPlace) uint8 {
-	word := q.word(p.repo, q.view.ContentEpoch)
+	word := q.filedWord(p.repo, q.view.ContentEpoch)
 	if word.IsOpening() {
 		word = access.Public(1, q.view.StarsOfOpening(p.repo)).With(word.IsFork(), false)
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,28 +27,35 @@ func (s *Shard) filingAt(repo uint32, epoch uint64) locations.Filing {
 	return locations.Filing{Word: word, Owner: owner, Epoch: epoch}
 }
 
-// changeAllAccess makes the last of each repository's changes in the step.
+// filingOfPush is filingAt for the step. If that defers a change of the repository, the push joins the files that wait.
+func (c *change) filingOfPush(p *stagedPush) locations.Filing {
+	for _, a := range slices.Backward(c.step.Access) {
+		if a.Repo == p.repo && a.IsDeferred() {
+			return c.filingOf(a.StaysFiled, c.step.Epoch)
+		}
+		if a.Repo == p.repo {
+			break
+		}
+	}
+	return c.filingAt(p.repo, c.step.Epoch)
+}
+
+// changeAllAccess makes the last of each repository's changes in the step that isn't deferred.
 func (c *change) changeAllAccess() error {
 	last := map[uint32]*wire.AccessChange{}
 	for _, a := range c.step.Access {
-		if c.isConcernedBy(a) || len(c.rehearsals) > 0 {
+		if !a.IsDeferred() && c.isConcernedBy(a) {
 			last[a.Repo] = a
 		}
 	}
 	for _, r := range slices.Clone(c.rehearsals) {
-		differs := func(repo uint32) bool {
-			return last[repo] == nil || c.filingOf(last[repo].Word, segment.Undated) != r.filing
-		}
-		if r.push != nil || !r.isReady() || slices.ContainsFunc(r.repos, differs) {
+		if !r.isRefiling() || !r.isReady() || !c.makesAll(r.filings, last) {
 			continue
 		}
-		if err := c.changeAsRehearsed(r); err != nil {
+		if err := c.perform(r); err != nil {
 			return err
 		}
-		for _, repo := range r.repos {
-			delete(last, repo)
-			c.outdateRehearsals(repo)
-		}
+		maps.DeleteFunc(last, func(repo uint32, _ *wire.AccessChange) bool { return r.refiles(repo) })
 	}
 	for _, a := range c.step.Access {
 		if last[a.Repo] != a {
@@ -60,30 +68,29 @@ func (c *change) changeAllAccess() error {
 	return nil
 }
 
+// makesAll reports whether some changes give each of some repositories its filing.
+func (c *change) makesAll(filings map[uint32]locations.Filing, changes map[uint32]*wire.AccessChange) bool {
+	for repo, to := range filings {
+		if changes[repo] == nil || c.filingOf(changes[repo].Word, segment.Undated) != to {
+			return false
+		}
+	}
+	return true
+}
+
 // changeAccess gives each live location of a repository an event with its new Word, which for a deletion is a tombstone.
 func (c *change) changeAccess(a *wire.AccessChange) error {
-	c.outdateRehearsals(a.Repo)
 	return c.refileRepos(c.current.stack, []uint32{a.Repo}, c.filingOf(a.Word, c.step.Epoch))
 }
 
-// changeAsRehearsed is changeAccess for the repositories of a rehearsal that is ready.
-func (c *change) changeAsRehearsed(r *rehearsal) error {
-	if err := c.perform(r); err != nil {
-		return err
-	}
-	to := r.filing
-	to.Epoch = c.step.Epoch
-	// Those runs lack the files that pushes have added since, and would bring back those that they have removed.
-	for at := range c.current.stack.Since(r.epoch, r.has) {
-		e := to.Of(at)
-		if at.Word() == 0 {
-			e.Word, e.Owner = 0, 0
-		}
-		if err := c.rewrite(e); err != nil {
-			return err
+// clear ends all of a repository's locations, unless the rehearsal of the push that replaces them will.
+func (c *change) clear(repo uint32) error {
+	for _, seq := range c.step.Published {
+		if r := c.readyRehearsalOf(c.staged[seq]); r != nil && r.refiles(repo) && c.pendingPush(seq) != nil {
+			return nil
 		}
 	}
-	return nil
+	return c.changeAccess(&wire.AccessChange{Repo: repo})
 }
 
 func (c *change) refileRepos(stack locations.Stack, repos []uint32, to locations.Filing) error {

@@ -29,7 +29,7 @@ func filesOfEveryRole(count int, word string) map[string]string {
 func (w *world) checkPathsAndText(epoch uint64) {
 	for _, source := range []string{"f17", "path:tests/f12 lang:python", "path:vendor/f21 NOT shared", `"shared 20"`, `"huge 11" path:*.go`, "repo:o/1 f229"} {
 		for _, run := range []scan.Run{{}, member(1), member(2), admin} {
-			req := all(view(source, epoch, epoch))
+			req := all(w.addRefilings(view(source, epoch, epoch), run.Ranker))
 			req.Limit, req.Inline = 100, 100
 			w.check(req, run)
 		}

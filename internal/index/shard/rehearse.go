@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -15,47 +14,62 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const (
-	// A push of so many events would take about 30 ms to publish.
-	rehearsedPush = 4 * largeStep
-	// Each rehearsal repeats the work of every large step or merge that comes before its own, so they are few. Pushes can't take all places.
-	maxRehearsals, maxBesidePush = 8, 2
-	// keepRehearsalFor outlasts a gateway's wait for the slowest replica, and a client's retry.
-	keepRehearsalFor = time.Minute
-)
-
 var rehearsedSteps = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "spur_rehearsed_steps_total", Help: "Huge pushes and changes of access that a replica had prepared before the log brought them.",
 })
 
-// rehearsal is the work of a large step, done before the log has it: a huge repository's change of access, or a huge push's publication.
+// rehearsal is the work of a large step, done before the log has it: huge repositories' refiling, or a huge push's publication.
 //
-// Such a step adds an event for each of very many locations, and every later step waits for it. It can't be put off. Ranks at its
-// epoch must be the same on every replica, and code that a caller has lost must leave their sight at once. So it is done
-// early instead, beside searches and other steps. The runs are made with the epoch segment.Undated, and the promotions and
-// sights are derived as if those lay on top of the stack. The step then dates them, and adds what has come in between.
+// Such a step adds an event for each of very many locations, and every later step waits for it. Ranks at its epoch must be the same on every
+// replica, so its work can't come after it. Instead the log waits until replicas report that they have done it, beside searches and other steps.
+// The runs are made with the epoch segment.Undated, and the promotions and sights are derived as if those lay on top of the stack. The step
+// then dates them. If another step changes the same repositories first, the rehearsal starts again.
 //
 // No search sees a rehearsal, and a step comes to the same answers with or without one. So it may be dropped at any time.
 // Its fields are under Shard.write.
 type rehearsal struct {
-	// repos has a push's repository, or a repository and its refs. It is sorted.
-	repos []uint32
-	// push is nil for a change of access.
-	push *stagedPush
-	// filing is what the runs give their locations. A step that gives another can't use them.
-	filing locations.Filing
-	// epoch is the shard's as the rehearsal began, and asked when it was last asked for.
-	epoch uint64
-	asked time.Time
+	plan
+	// epoch is the shard's as the rehearsal began. A push had so many runs then, which get a filing.
+	epoch    uint64
+	pushRuns int
+	filing   locations.Filing
 
 	runs []run
 	// outlook is nil until the runs are there, and it has been derived once.
 	outlook *outlook
 	// isBusy means that a job is at work on it.
 	isBusy bool
-	// cancel ends its first job, after which done is closed.
+	// cancel ends its first job. It is nil until that has begun.
 	cancel context.CancelFunc
-	done   chan struct{}
+}
+
+// plan is what a rehearsal's step will do. It is immutable.
+type plan struct {
+	// filings has what becomes of some repositories' live locations. For a push, that is their end if it replaces them all.
+	filings map[uint32]locations.Filing
+	// push is nil for a refiling, whose changes came at deferredAt.
+	push       *stagedPush
+	deferredAt uint64
+}
+
+func (p plan) isRefiling() bool { return p.push == nil }
+
+func (p plan) refiles(repo uint32) bool {
+	_, found := p.filings[repo]
+	return found
+}
+
+func (r *rehearsal) hasBegun() bool { return r.cancel != nil }
+
+// isReady reports whether a step can use it.
+func (r *rehearsal) isReady() bool { return r.outlook != nil }
+
+// end frees it.
+func (r *rehearsal) end() {
+	if r.hasBegun() {
+		r.cancel()
+		letGo(r.runs)
+	}
 }
 
 // outlook is what one version would be with a rehearsal's runs. It is immutable, and reads none of that version's parts.
@@ -78,9 +92,6 @@ func (o *outlook) newEvents(v *version) (events int) {
 
 // isBehind reports whether going on from the outlook to a version would make a large step.
 func (o *outlook) isBehind(v *version) bool {
-	if o == nil {
-		return true
-	}
 	unknown := o.newEvents(v)
 	for _, c := range v.contents {
 		if _, isKnown := o.gained[c.Segment]; !isKnown {
@@ -90,89 +101,77 @@ func (o *outlook) isBehind(v *version) bool {
 	return unknown >= largeStep
 }
 
-// Rehearse prepares for a change of access that the log is about to bring, so that its step will be short. The table must know
-// the owner of its Word. The work goes on if ctx ends, and another call for the same change waits for it.
-func (s *Shard) Rehearse(ctx context.Context, refiling *wire.Refiling) error {
-	to := s.filingOf(refiling.Word, segment.Undated)
-	s.write.Lock()
-	if r := s.rehearsalOf(refiling.Repos, nil, to); r != nil {
-		r.asked = s.now()
-		s.write.Unlock()
-		select {
-		case <-r.done:
-		case <-ctx.Done():
+// Rehearse does the next rehearsal that can begin, if there is one. One that fails is dropped.
+func (s *Shard) Rehearse(ctx context.Context) error {
+	// Pushes and new readers are waiting, and code that has been withdrawn is still in sight.
+	urgent := sched.WithUrgency(ctx, func() float64 { return 1 })
+	return s.call(urgent, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r, snap, staged := s.beginRehearsal(cancel)
+		if r == nil {
+			return nil
 		}
-		return ctx.Err()
+		defer snap.Release()
+		defer letGo(staged)
+		defer s.endJob(r)
+		return sched.Process.Sliced(ctx, sched.Bulk, func(ctx context.Context) error {
+			c := change{Shard: s, ctx: ctx}
+			defer func() { letGo(c.made) }()
+			if err := c.addRunsOf(r, snap.stack, staged); err != nil {
+				return err
+			}
+			return s.lookAhead(ctx, r, c.added, nil)
+		})
+	})
+}
+
+// beginRehearsal returns the next one, or nil. The caller must release what that starts from: a snapshot, and its push's runs.
+func (s *Shard) beginRehearsal(cancel context.CancelFunc) (r *rehearsal, snap snapshot, staged []run) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	r = s.nextRehearsal()
+	if r == nil {
+		return nil, snapshot{}, nil
 	}
-	snap, err := s.snapshot()
-	if err != nil {
-		s.write.Unlock()
+	r.epoch, r.isBusy, r.cancel = s.progress.Epoch, true, cancel
+	if r.push != nil {
+		staged = r.push.retainedRuns()
+		r.pushRuns, r.filing = len(staged), s.filingAt(r.push.repo, s.table.Epoch())
+		r.filing.Epoch = segment.Undated
+		stamp(staged, segment.Undated) // Under the lock, since a step that doesn't wait for the rehearsal stamps them too.
+	}
+	s.sumUpRehearsals()
+	snap, _ = s.snapshot() // Close waits for this call.
+	return r, snap, staged
+}
+
+func (c *change) addRunsOf(r *rehearsal, stack locations.Stack, staged []run) error {
+	alike := map[locations.Filing][]uint32{}
+	for repo, to := range r.filings {
+		alike[to] = append(alike[to], repo)
+	}
+	for to, repos := range alike {
+		if err := c.refileRepos(stack, repos, to); err != nil {
+			return err
+		}
+	}
+	if err := c.publishRuns(r.push, staged, r.filing); err != nil {
 		return err
 	}
-	defer snap.Release()
-	// Its caller is waiting, and the change may be a removal.
-	urgent := sched.WithUrgency(context.WithoutCancel(ctx), func() float64 { return 1 })
-	rehearse := s.beginRehearsal(urgent, &rehearsal{repos: refiling.Repos, filing: to}, maxRehearsals, func(c *change) error {
-		return c.refileRepos(snap.stack, refiling.Repos, to)
-	})
-	s.write.Unlock()
-	return rehearse()
+	return c.seal()
 }
 
-// RehearsePublication does the same for a push, if that is large enough. All its calls of Stage must have returned, and Apply must wait for this one.
-func (s *Shard) RehearsePublication(ctx context.Context, seq uint64) error {
-	return s.rehearseIfPacked(ctx, seq, rehearsedPush)
-}
-
-// rehearseIfPacked rehearses a push's publication if its runs have at least so many events.
-func (s *Shard) rehearseIfPacked(ctx context.Context, seq uint64, events int) error {
-	s.write.Lock()
-	p := s.staged[seq]
-	if p == nil || p.packedEvents() < events {
-		s.write.Unlock()
-		return nil
-	}
-	to := s.filingAt(p.repo, s.table.Epoch())
-	to.Epoch = segment.Undated
-	rehearse := s.beginRehearsal(ctx, &rehearsal{repos: []uint32{p.repo}, push: p, filing: to}, maxBesidePush, func(c *change) error {
-		staged := p.retainedRuns()
-		c.made = append(c.made, staged...)
-		return c.publishRuns(p, staged, to)
-	})
-	s.write.Unlock()
-	return rehearse()
-}
-
-// beginRehearsal lists one, unless there are so many already, and returns its first job. The caller holds write, and calls the job without.
-func (s *Shard) beginRehearsal(ctx context.Context, r *rehearsal, limit int, addRuns func(*change) error) (rehearse func() error) {
-	if len(s.rehearsals) >= limit {
-		return func() error { return nil }
-	}
-	r.epoch, r.asked, r.isBusy, r.done = s.progress.Epoch, s.now(), true, make(chan struct{})
-	ctx, r.cancel = context.WithCancel(ctx)
-	s.rehearsals = append(s.rehearsals, r)
-	work := func(ctx context.Context) error {
-		c := change{Shard: s, ctx: ctx}
-		defer func() { letGo(c.made) }()
-		if err := addRuns(&c); err != nil {
-			return err
-		}
-		if err := c.seal(); err != nil {
-			return err
-		}
-		return s.lookAhead(ctx, r, c.added, nil)
-	}
-	return func() error {
-		defer close(r.done)
-		defer s.endJob(r)
-		return s.call(ctx, func(ctx context.Context) error { return sched.Process.Sliced(ctx, sched.Bulk, work) })
+func stamp(runs []run, epoch uint64) {
+	for _, r := range runs {
+		r.SetStamp(epoch)
 	}
 }
 
 // nextOutlook returns a job for a rehearsal that large steps or merges have left behind. The caller holds write.
 func (s *Shard) nextOutlook() job {
 	for _, r := range s.rehearsals {
-		if r.isBusy || !r.outlook.isBehind(s.current) {
+		if r.isBusy || !r.isReady() || !r.outlook.isBehind(s.current) {
 			continue
 		}
 		r.isBusy = true
@@ -191,7 +190,7 @@ func (s *Shard) endJob(r *rehearsal) {
 	s.write.Lock()
 	defer s.write.Unlock()
 	r.isBusy = false
-	s.dropRehearsals(func(other *rehearsal) bool { return other == r && r.outlook == nil })
+	s.dropRehearsals(func(other *rehearsal) bool { return other == r && !r.isReady() })
 }
 
 // lookAhead derives a rehearsal's outlook, going on from one that may be nil, until it isn't behind the current version.
@@ -235,55 +234,27 @@ func (s *Shard) keepOutlook(r *rehearsal, runs []run, derived *outlook) (isBehin
 	if !slices.Contains(s.rehearsals, r) {
 		return false
 	}
-	if r.outlook == nil {
+	if !r.isReady() {
 		r.runs = retained(runs)
 	}
 	r.outlook = derived
 	return derived.isBehind(s.current)
 }
 
-// rehearsalOf returns that of a push, or of a change of access if push is nil. It returns nil if there is none. The caller holds write.
-func (s *Shard) rehearsalOf(repos []uint32, push *stagedPush, to locations.Filing) *rehearsal {
-	to.Epoch = segment.Undated
-	for _, r := range s.rehearsals {
-		if r.push == push && r.filing == to && slices.Equal(r.repos, repos) {
-			return r
-		}
+// readyRehearsalOf returns one by which the step can publish a push, or nil.
+func (c *change) readyRehearsalOf(p *stagedPush) *rehearsal {
+	i := slices.IndexFunc(c.rehearsals, func(r *rehearsal) bool { return !r.isRefiling() && r.push == p && r.isReady() })
+	if i < 0 {
+		return nil
 	}
-	return nil
-}
-
-func (r *rehearsal) has(repo uint32) bool {
-	_, found := slices.BinarySearch(r.repos, repo)
-	return found
-}
-
-// isReady reports whether a step can use a rehearsal, which may be nil.
-func (r *rehearsal) isReady() bool { return r != nil && r.outlook != nil }
-
-// expireRehearsals drops those whose steps didn't come in time. The caller holds write.
-func (s *Shard) expireRehearsals() {
-	s.dropRehearsals(func(r *rehearsal) bool {
-		// Behind the horizon, a merge may drop a tombstone that the rehearsal never met.
-		return r.epoch < s.progress.Horizon || r.push == nil && s.now().Sub(r.asked) >= keepRehearsalFor
-	})
-}
-
-// outdateRehearsals drops a repository's changes of access, once a step gives very many of its locations newer events. The caller holds write.
-func (s *Shard) outdateRehearsals(repo uint32) {
-	s.dropRehearsals(func(r *rehearsal) bool { return r.push == nil && r.has(repo) })
-}
-
-// dropRehearsals frees some. The caller holds write.
-func (s *Shard) dropRehearsals(isOver func(*rehearsal) bool) {
-	s.rehearsals = slices.DeleteFunc(s.rehearsals, func(r *rehearsal) bool {
-		if !isOver(r) {
-			return false
-		}
-		r.cancel()
-		letGo(r.runs)
-		return true
-	})
+	r, to := c.rehearsals[i], c.filingOfPush(p)
+	to.Epoch = segment.Undated
+	// If it ends the old files, those must be all that the step has to end.
+	isFirstChange := !slices.ContainsFunc(c.step.Access, func(a *wire.AccessChange) bool { return a.Repo == p.repo && !a.IsDeferred() })
+	if r.filing != to || r.refiles(p.repo) && (!isFirstChange || !slices.Contains(c.step.Cleared, p.repo)) {
+		return nil
+	}
+	return r
 }
 
 // perform adds the runs of a rehearsal that is ready, and uses it up.
@@ -291,9 +262,7 @@ func (c *change) perform(r *rehearsal) error {
 	if err := c.seal(); err != nil {
 		return err
 	}
-	for _, rehearsed := range r.runs {
-		rehearsed.SetStamp(c.step.Epoch)
-	}
+	stamp(r.runs, c.step.Epoch)
 	c.added, c.made = append(c.added, r.runs...), append(c.made, retained(r.runs)...)
 	// Sights can go on from only one outlook. If that has just missed a large merge, the current ones are nearer.
 	if spared := eventCount(r.runs) - r.outlook.newEvents(c.current); spared > c.spared {

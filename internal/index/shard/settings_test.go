@@ -2,32 +2,74 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
+	"github.com/spur-search/spur/test/tier"
 )
 
-func (w *world) rehearse(word access.Word, repos ...uint32) {
-	for _, s := range w.shards {
-		require.NoError(w.t, s.Rehearse(w.t.Context(), &wire.Refiling{Repos: repos, Word: uint32(word)}))
-	}
-}
-
-// reserve makes the owners of some reader lists known, as the entry that puts a change off does.
+// reserve makes the owners of some reader lists known.
 func (w *world) reserve(lists ...uint32) {
 	u := new(wire.Update)
 	for _, list := range lists {
 		u.Lists = append(u.Lists, &wire.ListOwner{List: list, Owner: ownerOfList(list)})
 	}
 	w.apply(u)
+}
+
+// deferred returns a change that leaves a repository's files as they are.
+func (w *world) deferred(repo uint32, word access.Word) *wire.AccessChange {
+	return &wire.AccessChange{Repo: repo, Word: uint32(word), StaysFiled: uint32(w.filedWord(repo, w.epoch()))}
+}
+
+func (w *world) deferWord(repo uint32, word access.Word) {
+	w.apply(&wire.Update{Access: []*wire.AccessChange{w.deferred(repo, word)}})
+}
+
+// rehearse does all that can begin.
+func (w *world) rehearse() {
+	for _, s := range w.shards {
+		for s.Unrehearsed().CanBegin {
+			require.NoError(w.t, s.Rehearse(w.t.Context()))
+		}
+	}
+}
+
+// refilingAt returns the repositories whose last change by an epoch was deferred.
+func (w *world) refilingAt(epoch uint64) (repos []uint32) {
+	isDeferred := map[uint32]bool{}
+	for _, u := range w.log[:epoch] {
+		for _, c := range u.Access {
+			isDeferred[c.Repo] = c.IsDeferred()
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isDeferred)), func(repo uint32) bool { return !isDeferred[repo] })
+}
+
+// addRefilings completes a caller's view, as the catalog does.
+func (w *world) addRefilings(view *wire.View, who access.Reader) *wire.View {
+	for _, repo := range w.refilingAt(view.ContentEpoch) {
+		filed := w.filedWord(repo, view.ContentEpoch)
+		if who.CanRead(filed) {
+			view.Filed = append(view.Filed, &wire.FiledRepo{Id: repo, Word: uint32(filed)})
+		}
+		if who.CanRead(filed) != who.CanRead(w.word(repo, view.ContentEpoch)) {
+			view.Withheld = append(view.Withheld, repo)
+		}
+	}
+	slices.Sort(view.Withheld)
+	return view
 }
 
 // allocatedByStep applies an entry to the only shard.
@@ -46,17 +88,16 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 	allocatedFor := func(count int) (byWord []uint64) {
 		w := newWorld(t, 1)
 		w.push(1, filesOfEveryRole(count, "alpha"))
-		w.reserve(1, 2)
 		for i, word := range words {
-			w.rehearse(word, 1)
+			allocated := w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{w.deferred(1, word)}})
+			w.rehearse()
 			// Pushes and merges come between the rehearsal and its step.
-			w.push(1, map[string]string{fmt.Sprintf("src/f%d.go", 4*i): "changed\n"})
 			if i == 0 {
-				w.clock.Add(int64(keepRehearsalFor / 2))
+				w.clock.Add(int64(30 * time.Second))
 				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
 			}
 			w.push(2, map[string]string{"other.go": fmt.Sprintln("shared", i)})
-			byWord = append(byWord, w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}))
+			byWord = append(byWord, allocated+w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}))
 		}
 		return byWord
 	}
@@ -68,34 +109,39 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 }
 
 func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
-	allocatedFor := func(count int, word access.Word) uint64 {
-		w := newWorld(t, 1)
-		w.push(1, filesOfEveryRole(count, "old"))
-		p := w.newPush(1, numbered(2*count, "new"))
-		w.stage(p, p.ops)
-		w.setWord(1, word)
-		require.NoError(t, w.shards[0].rehearseIfPacked(t.Context(), p.Seq, unlessShort(rehearsedPush, 0)))
-		return w.allocatedByStep(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	// Each comes between the push's first rehearsal and its entry, which it may add to.
+	for name, meanwhile := range map[string]func(w *world, entry *wire.Update){
+		"as it was staged": func(*world, *wire.Update) {},
+		"after a change of access": func(w *world, _ *wire.Update) {
+			w.deferWord(1, access.Private(1))
+			w.rehearse()
+			require.Len(t, w.shards[0].Unrehearsed().Pushes, 1, "it waits for the refiling")
+			w.setWord(1, access.Private(1))
+			w.rehearse()
+		},
+		"with one": func(w *world, entry *wire.Update) {
+			entry.Access = append(entry.Access, w.deferred(1, access.Private(1)))
+		},
+		"when it heals": func(_ *world, entry *wire.Update) { entry.Cleared = []uint32{1} },
+	} {
+		allocatedFor := func(count int) uint64 {
+			w := newWorld(t, 1)
+			w.push(1, filesOfEveryRole(count, "old"))
+			p := w.newPush(1, numbered(2*count, "new"))
+			p.Replaces = name == "when it heals"
+			w.stage(p, p.ops)
+			w.shards[0].finishStaging(p.Push, 0)
+			w.rehearse()
+			entry := &wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}}
+			meanwhile(w, entry)
+			require.Zero(t, w.shards[0].Unrehearsed())
+			allocated := w.allocatedByStep(entry)
+			w.checkPathsAndText(w.epoch())
+			return allocated
+		}
+		const slack = 1 << 17
+		require.Less(t, allocatedFor(unlessShort(rehearsedPush/2, maxLooseEvents)), allocatedFor(2)+slack, name)
 	}
-	const slack = 1 << 17
-	for _, word := range []access.Word{public, access.Private(1)} {
-		require.Less(t, allocatedFor(unlessShort(rehearsedPush/2, maxLooseEvents), word), allocatedFor(2, word)+slack)
-	}
-}
-
-func TestPublishingIsAShortStepThoughAccessChangedSinceItWasStaged(t *testing.T) {
-	knownbug.Expect(t, "a huge step that wasn't rehearsed holds up its shards, which can then be missing")
-	allocatedFor := func(count int) uint64 {
-		w := newWorld(t, 1)
-		w.push(1, filesOfEveryRole(2, "old"))
-		p := w.newPush(1, numbered(count, "new"))
-		w.stage(p, p.ops)
-		require.NoError(t, w.shards[0].RehearsePublication(t.Context(), p.Seq))
-		w.setWord(1, access.Private(1))
-		return w.allocatedByStep(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
-	}
-	const slack = 1 << 17
-	require.Less(t, allocatedFor(rehearsedPush), allocatedFor(2)+slack)
 }
 
 // A file that is removed in between may be a secret that had to go before the repository was made public.
@@ -109,12 +155,18 @@ func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1)
 			w.setWord(1, words[0])
-			w.reserve(1, 2)
 			files := filesOfEveryRole(hugeFiles, "huge")
 			files["secret.go"] = "swordfish\n"
 			w.push(1, files)
-			w.rehearse(words[1], 1)
-			w.push(1, map[string]string{"secret.go": deleted, "tests/f1202.py": "huge 11 again\n"})
+			w.deferWord(1, words[1])
+			deferredAt := w.epoch()
+			w.rehearse()
+			// The log holds the repository's own pushes back, but a shard doesn't count on that.
+			if words[1] != 0 {
+				w.push(1, map[string]string{"secret.go": deleted, "tests/f1202.py": "huge 11 again\n"})
+				require.Equal(t, deferredAt, w.shards[0].Unrehearsed().Refiling)
+				w.rehearse()
+			}
 			w.push(2, filesOfEveryRole(30, "other"))
 			require.True(t, w.shards[0].rehearsals[0].isReady())
 			w.setWord(1, words[1])
@@ -126,24 +178,85 @@ func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 				require.Zero(t, found.Work.GetCandidates())
 			}
 			w.checkPathsAndText(w.epoch())
-			w.checkPathsAndText(w.epoch() - 1)
+			w.checkPathsAndText(deferredAt)
 		})
 	}
 }
 
-func TestARehearsalThatNoStepFollowsIsFreed(t *testing.T) {
+func TestRefilingsAreRehearsedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.push(1, filesOfEveryRole(20, "huge"))
-	for owner := range uint32(2 * maxRehearsals) {
-		w.rehearse(access.Public(2+owner, 0), 1)
+	w.push(2, filesOfEveryRole(20, "other"))
+	for owner := range uint32(20) {
+		w.deferWord(1, access.Public(2+owner, 0))
+		w.rehearse()
 	}
-	require.Len(t, s.rehearsals, maxRehearsals)
+	require.Len(t, s.rehearsals, 1)
+	w.deferWord(2, 0)
+	second := w.epoch()
+	require.Equal(t, Unrehearsed{Refiling: second}, s.Unrehearsed())
 	w.checkPathsAndText(w.epoch())
-	w.clock.Add(int64(keepRehearsalFor))
-	require.NoError(t, maintainNow(t.Context(), s))
+	w.setWord(1, w.word(1, w.epoch()))
+	require.Equal(t, Unrehearsed{Refiling: second, CanBegin: true}, s.Unrehearsed())
+	w.setWord(2, 0)
 	require.Empty(t, s.rehearsals)
+	w.checkPathsAndText(w.epoch())
+}
+
+// The caller may have joined a team of the old list only after the change, and so have never been a reader.
+func TestWorkTellsNothingOfAPrivateRepositoryThatIsStillFiledUnderTheCallersList(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	with := func(s secret) *world {
+		w := newWorld(t, 1)
+		w.pushMerged(s, access.Private(1))
+		w.deferWord(s.repo, access.Private(s.list))
+		return w
+	}
+	assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View {
+		return w.addRefilings(w.now(source), member(1).Ranker)
+	})
+}
+
+// Its published files are in sight until then, as they are at the snapshot before the change.
+func TestWorkTellsNothingOfAPushToARepositoryThatIsStillFiledAsPublic(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	with := func(s secret) *world {
+		w := newWorld(t, 1)
+		w.push(guessed.repo, numbered(50, "published"))
+		w.pushReadable()
+		w.settle(w.shards[0])
+		w.deferWord(guessed.repo, access.Private(s.list))
+		p := w.newPush(guessed.repo, s.files())
+		w.stage(p, p.ops)
+		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}})
+		w.rehearse()
+		return w
+	}
+	assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View {
+		return w.addRefilings(w.now(source), access.Reader{})
+	})
+}
+
+func TestARepositoryThatIsStillFiledForTheCallerChangesNoAnswerOrCharge(t *testing.T) {
+	t.Parallel()
+	for _, filed := range []access.Word{public, access.Private(1)} {
+		w, caller := newWorld(t, 1), member(1)
+		w.pushMerged(guessed, filed)
+		w.deferWord(guessed.repo, access.Private(guessed.list))
+		meanwhile := w.epoch()
+		w.setWord(guessed.repo, access.Private(guessed.list))
+		for name, source := range guesses() {
+			answerAt := func(epoch uint64) []any {
+				found := w.search(&wire.SearchRequest{View: w.addRefilings(view(source, epoch, epoch), caller.Ranker), Limit: 20}, caller)
+				return []any{found.Hits, found.Obstacles, found.OutOfBudget, cost.Charged(found.Work)}
+			}
+			require.Equal(t, answerAt(w.epoch()), answerAt(meanwhile), name)
+		}
+	}
 }
 
 func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
@@ -152,44 +265,30 @@ func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := rehearsingHistory{history: newHistory(t, seed), rehearsed: map[*testPush]bool{}}
-			h.reserve(1, 2, 3, 4, 5)
 			for range unlessShort(120, 30) {
 				h.act()
-				pick(h.Rand, h.rehearseChange, h.rehearsePush, h.makeChange, h.ask, func() {})()
+				pick(h.Rand, h.deferChange, h.finishPush, h.rehearse, h.rehearse, h.endRefiling, h.heal, h.ask)()
+			}
+			for len(h.refilingAt(h.epoch())) > 0 {
+				h.endRefiling()
 			}
 			h.finish()
 		})
 	}
 }
 
-// rehearsingHistory also rehearses steps, which come any number of moves later, or never.
+// rehearsingHistory also defers changes and rehearses steps. Those come any number of moves later, ready or not.
 type rehearsingHistory struct {
 	*history
-	changes   []*wire.Refiling
 	rehearsed map[*testPush]bool
 }
 
-func (h *rehearsingHistory) rehearseChange() {
-	if len(h.repos) > 0 {
-		family := slices.Sorted(slices.Values([]uint32{pick(h.Rand, h.repos...), pick(h.Rand, h.repos...)}))
-		change := &wire.Refiling{Repos: slices.Compact(family), Word: pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0)}
-		h.rehearse(access.Word(change.Word), change.Repos...)
-		h.changes = append(h.changes, change)
-	}
-}
-
-func (h *rehearsingHistory) makeChange() {
-	if len(h.changes) < 3 {
-		return
-	}
-	change := h.changes[0]
-	h.changes = h.changes[1:]
+func (h *rehearsingHistory) deferChange() {
 	u := new(wire.Update)
-	for _, changed := range change.Repos {
-		if slices.Contains(h.repos, changed) {
-			u.Access = append(u.Access, &wire.AccessChange{Repo: changed, Word: change.Word})
-		}
-		if change.Word == 0 {
+	for range min(len(h.repos), 1+h.IntN(3)) {
+		changed, word := pick(h.Rand, h.repos...), access.Word(pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0))
+		u.Access = append(u.Access, h.deferred(changed, word))
+		if word == 0 {
 			h.repos = slices.DeleteFunc(h.repos, func(repo uint32) bool { return repo == changed })
 			h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == changed })
 		}
@@ -197,12 +296,30 @@ func (h *rehearsingHistory) makeChange() {
 	h.apply(u)
 }
 
-// rehearsePush packs a push's events into a run, as if they were many.
-func (h *rehearsingHistory) rehearsePush() {
-	if len(h.pending) == 0 {
+// endRefiling ends one, with all that were last changed as early.
+func (h *rehearsingHistory) endRefiling() {
+	running := h.refilingAt(h.epoch())
+	if len(running) == 0 {
 		return
 	}
-	p := pick(h.Rand, h.pending...)
+	lastChange := func(repo uint32) wordSince { return h.words[repo][len(h.words[repo])-1] }
+	u, through := new(wire.Update), lastChange(pick(h.Rand, running...)).epoch
+	for _, repo := range running {
+		if last := lastChange(repo); last.epoch <= through {
+			u.Access = append(u.Access, &wire.AccessChange{Repo: repo, Word: uint32(last.word)})
+		}
+	}
+	h.apply(u)
+}
+
+func (h *rehearsingHistory) finishPush() {
+	if len(h.pending) > 0 {
+		h.finishAsIfLarge(pick(h.Rand, h.pending...))
+	}
+}
+
+// finishAsIfLarge stages the rest of a push, and packs its events into a run.
+func (h *rehearsingHistory) finishAsIfLarge(p *testPush) {
 	if h.rehearsed[p] {
 		return
 	}
@@ -214,8 +331,31 @@ func (h *rehearsingHistory) rehearsePush() {
 			require.NoError(h.t, err)
 			staged.replace(len(staged.loose), 0, packed)
 		}
-		require.NoError(h.t, s.rehearseIfPacked(h.t.Context(), p.Seq, 1))
+		s.finishStaging(p.Push, 1)
 	}
+}
+
+// heal replaces all files of a repository that has nothing under way. Some stay as they were.
+func (h *rehearsingHistory) heal() {
+	if len(h.repos) == 0 {
+		return
+	}
+	repo := pick(h.Rand, h.repos...)
+	if slices.Contains(h.refilingAt(h.epoch()), repo) || slices.ContainsFunc(h.pending, func(p *testPush) bool { return p.Repo == repo }) {
+		return
+	}
+	files := map[string]string{h.path(): h.content()}
+	for _, path := range slices.Sorted(maps.Keys(h.trees[repo])) {
+		if old := h.trees[repo][path]; !old.Oversized && h.IntN(2) == 0 {
+			files[path] = string(h.raw[blob.ID(old.Blob)])
+		}
+	}
+	delete(h.trees, repo)
+	p := h.newPush(repo, files)
+	p.Replaces, h.unstaged[p] = true, p.ops
+	h.finishAsIfLarge(p)
+	h.rehearse()
+	h.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Cleared: []uint32{repo}, Published: []uint64{p.Seq}})
 }
 
 // The step then ends files at two epochs at once: one that a push has removed since the rehearsal, and one that its own push removes.
@@ -224,21 +364,23 @@ func TestASearchFromBetweenARehearsalAndItsStepFindsEverything(t *testing.T) {
 	for _, word := range []access.Word{public, access.Private(1)} {
 		for _, ids := range [][2]uint32{{1, 3}, {ref(1), ref(3)}} {
 			w, repo, other := newWorld(t, 1), ids[0], ids[1]
-			w.reserve(1, 2)
 			w.setWord(repo, word)
 			files := filesOfEveryRole(hugeFiles, "huge")
 			files["kept.go"] = "alpha 1\n"
 			w.push(repo, files)
 			w.push(other, map[string]string{"first.go": "alpha 2\n", "second.go": "alpha 3\n"})
 			w.settle(w.shards[0])
-			w.rehearse(access.Private(2), repo)
+			w.deferWord(repo, access.Private(2))
+			w.rehearse()
 			w.push(other, map[string]string{"first.go": deleted})
 			between := w.epoch()
 			p := w.newPush(other, map[string]string{"second.go": deleted})
 			w.stage(p, p.ops)
 			w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: repo, Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 			for _, source := range []string{"alpha", "alpha lang:go ref:*"} {
-				w.check(all(view(source, between, between)), member(1))
+				for _, run := range []scan.Run{member(1), member(1, 2)} {
+					w.check(all(w.addRefilings(view(source, between, between), run.Ranker)), run)
+				}
 			}
 		}
 	}
@@ -266,13 +408,15 @@ func TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef(t *testing.T) {
 	w.push(ref(2), numbered(4*tinyRun, "filler"))
 	w.settle(w.shards[0])
 	w.push(ref(1), filesWith("needle", 3, "new"))
-	w.rehearse(access.Private(2), ref(1))
+	w.deferWord(ref(1), access.Private(2))
+	w.rehearse()
 	w.push(ref(2), map[string]string{"dir/f1.go": deleted})
 	between := w.epoch()
 	p := w.newPush(ref(2), map[string]string{"dir/f2.go": "changed\n", "dir/f3.go": deleted})
 	w.stage(p, p.ops)
 	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: ref(1), Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
-	require.Equal(t, 4, w.exactCount(view("needle ref:v1", between, between), member(1)))
+	reader := member(1, 2)
+	require.Equal(t, 4, w.exactCount(w.addRefilings(view("needle ref:v1", between, between), reader.Ranker), reader))
 }
 
 // Few files and few repositories make steps meet in every order. Each epoch is then counted again, after each later step.
@@ -280,7 +424,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 	t.Parallel()
 	const steps, epochsBack, files = 12, 5, 6
 	ids, words := []uint32{1, 2, ref(1), ref(2)}, []access.Word{public, access.Public(1, 5000), access.Private(1), access.Private(2)}
-	for _, seed := range []uint64{1, 2, 22} { // The last has a step that ends files at two epochs.
+	for _, seed := range []uint64{1, 2, 22} {
 		w, random := newWorld(t, 1), rand.New(rand.NewPCG(seed, 0))
 		w.reserve(1, 2)
 		for _, id := range ids {
@@ -289,7 +433,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 		w.push(3, numbered(8*tinyRun, "filler"))
 		w.push(ref(3), numbered(8*tinyRun, "filler"))
 		w.settle(w.shards[0])
-		withPush := func(u *wire.Update) *wire.Update {
+		withPush := func(u *wire.Update, ids []uint32) *wire.Update {
 			path := fmt.Sprintf("dir/f%d.go", random.IntN(files))
 			p := w.newPush(pick(random, ids...), map[string]string{path: fmt.Sprintln("needle", random.IntN(2*files))})
 			w.stage(p, p.ops)
@@ -298,18 +442,20 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 		}
 		for range steps {
 			id, word := pick(random, ids...), pick(random, words...)
-			w.rehearse(word, id)
+			w.deferWord(id, word)
+			w.rehearse()
+			others := slices.DeleteFunc(slices.Clone(ids), func(other uint32) bool { return other == id })
 			for range random.IntN(4) {
-				w.apply(withPush(new(wire.Update)))
+				w.apply(withPush(new(wire.Update), others))
 			}
 			if random.IntN(4) == 0 {
-				w.clock.Add(int64(keepRehearsalFor / 2))
+				w.clock.Add(int64(30 * time.Second))
 				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
 			}
-			w.apply(withPush(&wire.Update{Access: []*wire.AccessChange{{Repo: id, Word: uint32(word)}}}))
+			w.apply(withPush(&wire.Update{Access: []*wire.AccessChange{{Repo: id, Word: uint32(word)}}}, ids))
 			for epoch := w.epoch() - epochsBack; epoch <= w.epoch(); epoch++ {
 				for _, run := range []scan.Run{{}, member(1), member(2)} {
-					at, want := view("needle lang:go ref:*", epoch, epoch), 0
+					at, want := w.addRefilings(view("needle lang:go ref:*", epoch, epoch), run.Ranker), 0
 					for _, hit := range w.ask(at).hits(run, true) {
 						want += len(hit.places)
 					}

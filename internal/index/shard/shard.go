@@ -89,6 +89,8 @@ type Shard struct {
 	former   former
 	progress progress
 	pending  map[uint64]*wire.Push
+	// unrehearsed sums up rehearsals.
+	unrehearsed Unrehearsed
 
 	// Under write.
 	pins       map[blob.ID]int // counts the staged pushes' pins

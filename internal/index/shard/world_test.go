@@ -77,7 +77,7 @@ type testPush struct {
 
 func newWorld(t testing.TB, shards int) *world {
 	w := &world{t: t, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
-	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}}
+	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}, filings: map[uint32][]wordSince{}}
 	w.attributes = func() linguist.Attributes { return 0 }
 	for range shards {
 		w.shards = append(w.shards, w.open(t.TempDir()))
@@ -156,8 +156,18 @@ func (w *world) append(u *wire.Update) {
 	u.Epoch, u.SnapshotHorizon = w.epoch(), w.horizon
 	for _, c := range u.Access {
 		w.words[c.Repo] = append(w.words[c.Repo], wordSince{u.Epoch, access.Word(c.Word)})
+		if !c.IsDeferred() {
+			w.filings[c.Repo] = append(w.filings[c.Repo], wordSince{u.Epoch, access.Word(c.Word)})
+		}
 		if list := access.Word(c.Word).List(); list != 0 {
 			u.Lists = append(u.Lists, &wire.ListOwner{List: list, Owner: ownerOfList(list)})
+		}
+	}
+	for _, repo := range u.Cleared {
+		for _, p := range w.places {
+			if p.repo == repo {
+				p.died = min(p.died, u.Epoch)
+			}
 		}
 	}
 	for _, seq := range u.Published {
@@ -167,7 +177,7 @@ func (w *world) append(u *wire.Update) {
 }
 
 func stepOf(u *wire.Update, shard int) Step {
-	return Step{Position{"test", uint32(shard), u.Epoch, ^u.Epoch}, u.SnapshotHorizon, u.Accepted, u.Access, nil, u.Published}
+	return Step{Position{"test", uint32(shard), u.Epoch, ^u.Epoch}, u.SnapshotHorizon, u.Accepted, u.Access, u.Cleared, u.Published}
 }
 
 // apply appends an entry and gives it to every shard.

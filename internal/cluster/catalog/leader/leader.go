@@ -120,9 +120,9 @@ func (l *Leader) TakeOffice(now time.Time) {
 func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent bool) {
 	meta := v.Meta()
 	l.roster.follow(v.Map())
-	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
+	s := &survey{Leader: l, now: now, meta: meta, refilings: v.Refilings(), stalled: l.markBefore(now, stalledAfter).head}
 	s.findInSync()
-	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Visible: s.visible(), Nodes: s.nodeChanges()}
+	batch = &wire.Batch{Publish: s.publishable(v.Pending()), RefileThrough: s.refileThrough(), Visible: s.visible(), Nodes: s.nodeChanges()}
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
 		l.lastPlan = now
 		batch.Placements, batch.ForgetNodes, batch.Splits = s.plan(v)
@@ -135,7 +135,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		batch.Splits != nil || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+		batch.Splits != nil || batch.RefileThrough != 0 || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 
@@ -165,6 +165,8 @@ type survey struct {
 	*Leader
 	now  time.Time
 	meta *wire.Meta
+	// refilings has those that are running, by repository.
+	refilings map[uint32]*wire.Refiling
 	// A replica that hasn't applied this epoch has stalled.
 	stalled uint64
 }

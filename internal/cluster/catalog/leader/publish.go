@@ -28,7 +28,10 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 	}
 	waits := make(map[uint64]pushWait, len(s.waits))
 	rest := &unpublished{pending: pending}
-	for _, queue := range pending {
+	for repo, queue := range pending {
+		if s.refilings[repo] != nil {
+			continue
+		}
 		for _, push := range queue {
 			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
 			waits[push.Push.Seq] = wait

@@ -45,7 +45,11 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if q != nil && len(who.pushOwners) > 0 {
 		return nil, ErrPushOnly()
 	}
-	content, err := v.snapshot(req.Snapshot)
+	wanted := req.Snapshot
+	if wanted == 0 && req.BeforeRefilings {
+		wanted = v.refilings.lastWithNone(v.meta.Visible)
+	}
+	content, err := v.snapshot(wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	s := v.newScope(who, content, v.meta.Visible)
 	ranker, opening := s.withOpening()
-	view.Reader, view.Opening, view.Withheld = encodeCaller(ranker), opening, s.withheld
+	view.Reader, view.Opening, view.Withheld, view.Filed = encodeCaller(ranker), opening, s.withheld, s.filed
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}

@@ -136,7 +136,7 @@ func (t *txn) holdBack(team string, joining []string, teamsChanged func(user str
 		}
 		t.embargoFor(pushes, min(changed+1, t.meta.Epoch))
 	}
-	result.Awaited = t.awaitedIn(t.readBy(team))
+	result.Awaited = append(t.awaitedIn(t.readBy(team)), t.refilingsFor(team)...)
 }
 
 // readBy returns a test of whether a team could read a private repository before this entry. It reads no row for each.
@@ -203,7 +203,7 @@ func (t *txn) finishOpening(repo *wire.Repo) {
 		if repo.Parent != 0 {
 			settings = t.briefRepo(repo.Parent, now)
 		}
-		t.setWord(repo, t.publicWord(settings, repo.Id))
+		t.changeWords([]*wire.Repo{repo}, func() { t.setWord(repo, t.publicWord(settings, repo.Id)) })
 		t.putRepo(repo)
 	}
 }
@@ -213,12 +213,17 @@ func (t *txn) finishOpening(repo *wire.Repo) {
 func (s *scope) withOpening() (access.Reader, []*wire.OpeningRepo) {
 	lists := roaring.New()
 	var opening []*wire.OpeningRepo
-	for e := range s.embargoes.unendedAt(s.content) {
-		word := s.table.Word(e.Repo, s.content)
-		if word.IsOpening() && !s.withholds(e.Repo) && !lists.Contains(word.List()) {
+	add := func(repo uint32, word access.Word) {
+		if word.IsOpening() && !s.withholds(repo) && !lists.Contains(word.List()) {
 			lists.Add(word.List())
-			opening = append(opening, &wire.OpeningRepo{Id: e.Repo, Stars: s.starsOf(e.Repo, s.content)})
+			opening = append(opening, &wire.OpeningRepo{Id: repo, Stars: s.starsOf(repo, s.content)})
 		}
+	}
+	for e := range s.embargoes.unendedAt(s.content) {
+		add(e.Repo, s.table.Word(e.Repo, s.content))
+	}
+	for _, repo := range s.filed {
+		add(repo.Id, access.Word(repo.Word))
 	}
 	if lists.IsEmpty() {
 		return s.then, nil

@@ -31,7 +31,8 @@ func (t *txn) moveSnapshotHorizon(do choreDoer) bool {
 	from := t.meta.SnapshotHorizon
 	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
 	wanted := t.pushes.oldestReuseEpoch(min(t.batch.SnapshotHorizon, t.meta.Visible))
-	horizon := t.reach(tableAtHorizon, from, wanted)
+	// The Word that files stay under must keep its reader list, and be in the access table of a replica that catches up.
+	horizon := t.refilings.lastWithNone(t.reach(tableAtHorizon, from, wanted))
 	if horizon <= from {
 		return false
 	}
@@ -39,6 +40,7 @@ func (t *txn) moveSnapshotHorizon(do choreDoer) bool {
 	t.doChores(tableAtHorizon, from, horizon, do)
 	t.pushes.forget(horizon)
 	t.embargoes.ended = t.embargoes.endedAfter(horizon)
+	t.refilings.ended = t.refilings.endedAfter(horizon)
 	t.damage.healed = t.damage.healedAfter(horizon)
 	return true
 }

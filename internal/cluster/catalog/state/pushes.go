@@ -227,7 +227,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}
-	push.Refill = c.Commit.RefillOf != 0
+	push.Refill, push.Replaces = c.Commit.RefillOf != 0, c.Replaces
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
 	return row, nil
@@ -335,8 +335,8 @@ func (t *txn) publish(seq uint64) {
 	if repo == nil {
 		return // Only if the database has failed.
 	}
-	if push.Replaces && !t.clearFor(push.Push) {
-		return // The leader will publish it in the next entry.
+	if t.refilings.running[repo.Id] != nil || push.Replaces && !t.clearFor(push.Push) {
+		return // The leader will publish it in a later entry.
 	}
 	t.releaseTree(repo.Id, unshared(push.PushRow, push.Commit.Tree, repo.Indexed.GetTree()))
 	t.renameDefault(repo, push.Commit)

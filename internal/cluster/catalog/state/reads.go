@@ -78,6 +78,11 @@ func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float
 			lag[repo.id] = max(seconds, at.Sub(repo.since).Seconds())
 		}
 	}
+	for r := range s.refilings.at(s.content) {
+		if seconds, behind := lag[r.Repo]; behind && seconds == 0 {
+			lag[r.Repo] = s.timeSince(r.BeganAgeUs).Seconds()
+		}
+	}
 	return lag
 }
 
@@ -131,7 +136,7 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	}
 	// Each waiter asks again after every entry, so this reads no row while the push is pending.
 	pending := v.backlog.byRepo[req.Repo]
-	if len(pending) > 0 && pending[0].Commit.Number <= req.PushNumber {
+	if len(pending) > 0 && pending[0].Commit.Number <= req.PushNumber || v.isRefilingSince(req.Repo, req.Accepted) {
 		return false, nil
 	}
 	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {

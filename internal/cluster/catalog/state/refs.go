@@ -133,12 +133,16 @@ func (t *txn) deleteRefs(parent *wire.Repo, refs ...*wire.Repo) {
 		return
 	}
 	totals := t.refTotals(parent.Id)
+	t.changeWords(refs, func() {
+		for _, ref := range refs {
+			_, name := api.SplitLongName(ref.Name)
+			t.erase(ref, refKey(parent.Id, name))
+			t.later(tableAtFloor, choreFreeRef, idBytes(ref.Id))
+		}
+	})
 	var ids []uint32
 	for _, ref := range refs {
 		ids = append(ids, ref.Id)
-		_, name := api.SplitLongName(ref.Name)
-		t.erase(ref, refKey(parent.Id, name))
-		t.later(tableAtFloor, choreFreeRef, idBytes(ref.Id))
 		totals.Refs--
 		totals.Files -= ref.Acknowledged.GetFiles()
 		t.meta.Refs--

@@ -95,7 +95,8 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	}
 	repo.Version = t.version()
 	result.Version, result.Repo = repo.Version, repo.Id
-	if awaitsPushes(repo, c) {
+	isGrant := awaitsPushes(repo, c)
+	if isGrant {
 		result.PushNumber, result.Awaited = t.awaitedPush(repo.Id), t.awaitedAmong(refs)
 	}
 	// Clearing the source drops its links too, or the next one would keep them.
@@ -103,9 +104,14 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		repo.WebUrl = ""
 	}
 	t.changeSettings(repo, c)
-	t.setWord(repo, t.wordOf(repo))
-	t.putRepo(repo)
-	t.passOn(repo, refs)
+	t.changeWords(append(refs, repo), func() {
+		t.setWord(repo, t.wordOf(repo))
+		t.putRepo(repo)
+		t.passOn(repo, refs)
+	})
+	if isGrant {
+		result.Awaited = t.appendRefiling(result.Awaited, repo.Id)
+	}
 	return nil
 }
 
@@ -186,7 +192,7 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 		t.keepFormerName(repo, true)
 	}
 	t.leaveSync(repo.Id)
-	t.erase(repo, nameKey(repo.Name))
+	t.changeWords([]*wire.Repo{repo}, func() { t.erase(repo, nameKey(repo.Name)) })
 	t.meta.Repos--
 	return nil
 }

@@ -46,7 +46,7 @@ const (
 	tableExpiry     = 'x'
 	tablePush       = 's'
 	tableResult     = 'c'
-	tablePutOff     = '>'
+	tableRefiling   = '>'
 	tableUpdate     = 'U'
 	tableHold       = 'H'
 	tableGarbage    = 'G'

@@ -104,7 +104,7 @@ func (s *State) load() error {
 	s.loadMirrors(r)
 	s.loadFloors(r)
 	s.loadPushes(r)
-	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), damage: r.loadDamage(), changesAfter: meta.Epoch}
+	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), refilings: r.loadRefilings(), damage: r.loadDamage(), changesAfter: meta.Epoch}
 	if r.err == nil {
 		s.issue(m)
 	}

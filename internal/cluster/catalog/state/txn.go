@@ -73,9 +73,9 @@ func (t *txn) run() map[string]*wire.Result {
 	t.extendTrail()
 	t.recordLineage()
 	t.advanceClock()
-	results := t.runCommands(t.judgeAttempt)
-	t.landOverdue()
+	results := t.runCommands(t.judge)
 	t.recordProgress()
+	t.endRefilings() // After that, so that a push which waited for one is published in a later entry.
 	t.place()
 	t.advanceSplits()
 	t.storeChores()
@@ -144,10 +144,6 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	}
 	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkHostID(cmd), t.checkPass(cmd)); err != nil {
 		return err
-	}
-	if t.putOff(cmd, result) {
-		t.keepRemoval(cmd)
-		return nil
 	}
 	return t.command(cmd, result)
 }

@@ -26,8 +26,9 @@ type moment struct {
 	backlog backlog
 	// pushRate is that of flow.
 	pushRate float64
-	// embargoes runs from the snapshot horizon on.
+	// embargoes and refilings run from the snapshot horizon on.
 	embargoes embargoes
+	refilings refilings
 	damage    damage
 	// changes lists each repository row written after the epoch changesAfter, in order.
 	changes      []change

@@ -1,0 +1,217 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Shards file each location under its repository's Word, so a new Word costs them work for every file, and all later entries
+// wait for that. A huge repository's change therefore takes two entries.
+//
+// The first is an ordinary change of the settings and the access tables, and holds at once. But it tells shards to leave the files as they
+// are filed, and to rehearse their refiling beside other work. Once they report that they have, the leader ends the refiling in a second entry.
+//
+// At a snapshot between the two:
+//   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its files. New readers wait, as in an embargo.
+//   - It ranks by the Word that it is filed under, on every replica. Qualifiers go by the new one.
+//   - None of its pushes is published. Code that was public stays in everyone's sight, but only as the snapshot before the change has it.
+
+// HugeFiles is how many files a repository and its refs must have for each shard, for their refiling to be deferred.
+// Fewer take a shard under 5 ms, which is less than the second entry would.
+const HugeFiles = 2048
+
+// refilings indexes the rows of tableRefiling. Readers share it, so it is replaced and never changed.
+type refilings struct {
+	// running is by repository.
+	running map[uint32]*wire.Refiling
+	// ended is kept back to the snapshot horizon, in order of Ended.
+	ended []*wire.Refiling
+}
+
+func refilingKey(r *wire.Refiling) key { return in(tableRefiling).id(r.Repo).epoch(r.Began) }
+
+func (r *rows) loadRefilings() refilings {
+	all := refilings{running: map[uint32]*wire.Refiling{}}
+	for _, value := range r.under(in(tableRefiling)) {
+		row := &wire.Refiling{}
+		r.decode(value, row)
+		if row.Ended == 0 {
+			all.running[row.Repo] = row
+		} else {
+			all.ended = append(all.ended, row)
+		}
+	}
+	slices.SortStableFunc(all.ended, func(a, b *wire.Refiling) int { return cmp.Compare(a.Ended, b.Ended) })
+	return all
+}
+
+func (all refilings) endedAfter(epoch uint64) []*wire.Refiling {
+	first := sort.Search(len(all.ended), func(i int) bool { return all.ended[i].Ended > epoch })
+	return all.ended[first:]
+}
+
+// at yields those that hold at an epoch, in no order.
+func (all refilings) at(epoch uint64) iter.Seq[*wire.Refiling] {
+	return func(yield func(*wire.Refiling) bool) {
+		for _, r := range slices.AppendSeq(slices.Clip(all.endedAfter(epoch)), maps.Values(all.running)) {
+			if r.Began <= epoch && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// lastWithNone returns the newest epoch, up to a given one, at which none holds.
+func (all refilings) lastWithNone(epoch uint64) uint64 {
+	for r := range all.at(epoch) {
+		return all.lastWithNone(r.Began - 1)
+	}
+	return epoch
+}
+
+// Refilings returns those that have yet to end, by repository. The caller must not change them.
+func (v *View) Refilings() map[uint32]*wire.Refiling { return v.refilings.running }
+
+// changeWords calls change, which may give some repositories or refs other Words. It defers their refiling if they are huge together.
+func (t *txn) changeWords(repos []*wire.Repo, change func()) {
+	before, files := map[uint32]uint32{}, uint64(0)
+	for _, repo := range repos {
+		before[repo.Id] = repo.Word
+		// A pending push counts, since shards have staged it under the old Word.
+		files += max(treeEntries(repo.Indexed), treeEntries(repo.Acknowledged))
+	}
+	first := len(t.update.Access)
+	change()
+	isHuge := files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
+	deferred := slices.DeleteFunc(slices.Clone(t.update.Access[first:]), func(c *wire.AccessChange) bool {
+		return before[c.Repo] == 0 || !isHuge && t.refilings.running[c.Repo] == nil
+	})
+	if len(deferred) > 0 {
+		t.beginRefilings(deferred, before)
+	}
+}
+
+func treeEntries(commit *wire.Commit) (entries uint64) {
+	for _, run := range commit.GetTree() {
+		entries += run.Entries
+	}
+	return entries
+}
+
+// beginRefilings marks some of the entry's changes as deferred. One whose repository is being refiled already only gives that another goal.
+func (t *txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uint32) {
+	if len(t.refilings.running) == 0 {
+		t.meta.RefilingSinceUs = t.meta.AgeUs
+	}
+	t.refilings.running = maps.Clone(t.refilings.running)
+	for _, c := range changes {
+		row := &wire.Refiling{Repo: c.Repo, Filed: before[c.Repo], Word: c.Word, Began: t.meta.Epoch, BeganAgeUs: t.meta.AgeUs, Changed: t.meta.Epoch}
+		if earlier := t.refilings.running[c.Repo]; earlier != nil {
+			row.Filed, row.Began, row.BeganAgeUs = earlier.Filed, earlier.Began, earlier.BeganAgeUs
+		}
+		c.StaysFiled = row.Filed
+		t.put(refilingKey(row), row)
+		t.refilings.running[c.Repo] = row
+	}
+}
+
+// endRefilings ends those that the leader has found ready. If some have been running for limits.RefilingTime
+// without a break, it ends all, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
+func (t *txn) endRefilings() {
+	if len(t.refilings.running) == 0 {
+		return
+	}
+	through := t.batch.RefileThrough
+	if t.timeSince(t.meta.RefilingSinceUs) >= limits.RefilingTime {
+		through = t.meta.Epoch
+	}
+	if through == 0 {
+		return
+	}
+	running := maps.Clone(t.refilings.running)
+	for _, repo := range slices.Sorted(maps.Keys(running)) {
+		r := running[repo]
+		if r.Changed > through {
+			continue
+		}
+		delete(running, repo)
+		ended := &wire.Refiling{Repo: repo, Filed: r.Filed, Began: r.Began, BeganAgeUs: r.BeganAgeUs, Ended: t.meta.Epoch}
+		t.put(refilingKey(ended), ended)
+		t.later(tableAtHorizon, choreDelete, refilingKey(ended))
+		t.refilings.ended = append(t.refilings.ended, ended)
+		t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word})
+	}
+	t.refilings.running = running
+}
+
+// timeSince takes an earlier age of the log. It returns at least a millisecond, so that a lag is never zero.
+func (v *View) timeSince(ageUs uint64) time.Duration {
+	return max(time.Duration(v.meta.AgeUs-ageUs)*time.Microsecond, time.Millisecond)
+}
+
+// appendRefiling adds a repository's refiling, if it has one, to what an answer waits for. A damaged one would be withheld afterwards too.
+func (t *txn) appendRefiling(awaited []*wire.AwaitedPush, repo uint32) []*wire.AwaitedPush {
+	if t.refilings.running[repo] == nil || t.Damaged(repo, t.meta.Epoch) {
+		return awaited
+	}
+	return append(awaited, &wire.AwaitedPush{Repo: repo})
+}
+
+// refilingsFor returns those that a team's members wait for.
+func (t *txn) refilingsFor(team string) (awaited []*wire.AwaitedPush) {
+	for _, repo := range slices.Sorted(maps.Keys(t.refilings.running)) {
+		r, member := t.refilings.running[repo], access.Reader{Lists: t.listsOf("team:" + team)}
+		if member.CanRead(access.Word(r.Word)) && !member.CanRead(access.Word(r.Filed)) {
+			awaited = t.appendRefiling(awaited, repo)
+		}
+	}
+	return awaited
+}
+
+// isRefilingSince reports whether first pages still have a repository as it was filed before an epoch's change.
+func (v *View) isRefilingSince(repo uint32, epoch uint64) bool {
+	for r := range v.refilings.at(max(v.meta.Visible, epoch)) { // A follower may have the change, and not yet the entry that makes it visible.
+		if r.Repo == repo && r.Began <= epoch {
+			return true
+		}
+	}
+	return false
+}
+
+// addRefilings completes a scope with those that hold at its snapshot.
+func (s *scope) addRefilings() {
+	for r := range s.refilings.at(s.content) {
+		readsFiled := s.then.CanRead(access.Word(r.Filed))
+		if readsFiled {
+			s.filed = append(s.filed, &wire.FiledRepo{Id: r.Repo, Word: r.Filed})
+		}
+		if readsFiled != s.then.CanRead(s.table.Word(r.Repo, s.content)) {
+			s.withheld = append(s.withheld, r.Repo)
+		}
+	}
+	slices.SortFunc(s.filed, func(a, b *wire.FiledRepo) int { return cmp.Compare(a.Id, b.Id) })
+	slices.Sort(s.withheld)
+	s.withheld = slices.Compact(s.withheld)
+}
+
+// awaitedRefilings returns, by repository, those that keep something in scope from the caller, who is one of its new readers.
+func (s *scope) awaitedRefilings() map[uint32]*wire.Refiling {
+	if len(s.withheld) == 0 {
+		return nil
+	}
+	awaited := map[uint32]*wire.Refiling{}
+	for r := range s.refilings.at(s.content) {
+		if s.withholds(r.Repo) && s.mayRead(r.Repo) && s.isInScope(r.Repo) {
+			awaited[r.Repo] = r
+		}
+	}
+	return awaited
+}

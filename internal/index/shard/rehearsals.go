@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// This file keeps the list of a shard's rehearsals. The callers of its unexported methods hold Shard.write.
+
+const (
+	// A push of so many events would take about 30 ms to publish.
+	rehearsedPush = 4 * largeStep
+	// Each rehearsal repeats the work of every large step or merge that comes before its own.
+	// So refilings take turns, and pushes beyond maxRehearsedPushes go without.
+	maxRehearsedPushes = 4
+)
+
+// Unrehearsed says what the log should wait for. It is immutable.
+type Unrehearsed struct {
+	// Refiling is the epoch of the oldest deferred change that isn't ready, or 0.
+	Refiling uint64
+	// Pushes are staged, and not yet ready to publish.
+	Pushes []uint64
+	// CanBegin means that Rehearse has work.
+	CanBegin bool
+}
+
+// Unrehearsed is up to date once Apply or FinishStaging has returned. It waits for nothing.
+func (s *Shard) Unrehearsed() Unrehearsed {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unrehearsed
+}
+
+// sumUpRehearsals follows each change to the list or to one of its members.
+func (s *Shard) sumUpRehearsals() {
+	sum := Unrehearsed{CanBegin: s.nextRehearsal() != nil}
+	for _, r := range slices.Backward(s.rehearsals) {
+		switch {
+		case r.isReady():
+		case r.push != nil:
+			sum.Pushes = append(sum.Pushes, r.push.seq)
+		default:
+			sum.Refiling = r.deferredAt
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unrehearsed = sum
+}
+
+// nextRehearsal returns one that may begin, or nil. A push's waits for the refiling of its repository, which its publication will follow.
+func (s *Shard) nextRehearsal() *rehearsal {
+	for i, r := range s.rehearsals {
+		waits := slices.ContainsFunc(s.rehearsals[:i], (*rehearsal).isRefiling)
+		if r.push != nil {
+			waits = slices.ContainsFunc(s.rehearsals, func(other *rehearsal) bool { return other.isRefiling() && other.refiles(r.push.repo) })
+		}
+		if !waits && !r.hasBegun() {
+			return r
+		}
+	}
+	return nil
+}
+
+// FinishStaging follows a push's last call of Stage. It lists a rehearsal if publishing the push would be a large step.
+func (s *Shard) FinishStaging(push *wire.Push) { s.finishStaging(push, rehearsedPush) }
+
+func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	p := s.staged[push.Seq]
+	if p == nil {
+		return
+	}
+	wanted, events := plan{push: p}, p.packedEvents()
+	if push.Replaces {
+		wanted.filings = map[uint32]locations.Filing{p.repo: {Epoch: segment.Undated}}
+		for _, r := range s.current.runs {
+			events += len(r.With(locations.ByRepo, p.repo))
+		}
+	}
+	if events < leastEvents {
+		return
+	}
+	if len(slices.DeleteFunc(slices.Clone(s.rehearsals), (*rehearsal).isRefiling)) < maxRehearsedPushes {
+		s.rehearsals = append(s.rehearsals, &rehearsal{plan: wanted})
+		s.sumUpRehearsals()
+	}
+}
+
+// planRehearsals brings the list up to a step that has been applied, and has given some repositories new files.
+func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
+	deferred := map[uint32]locations.Filing{}
+	for _, a := range step.Access {
+		delete(deferred, a.Repo)
+		if a.IsDeferred() {
+			deferred[a.Repo] = s.filingOf(a.Word, segment.Undated)
+		}
+	}
+	if len(s.rehearsals)+len(deferred) == 0 {
+		return
+	}
+	for i, r := range s.rehearsals {
+		isOutdatedBy := func(a *wire.AccessChange) bool { return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo }
+		if slices.ContainsFunc(step.Access, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
+			r.end()
+			s.rehearsals[i] = &rehearsal{plan: r.after(step.Access)}
+		}
+	}
+	if len(deferred) > 0 {
+		s.rehearsals = append(s.rehearsals, &rehearsal{plan: plan{filings: deferred, deferredAt: step.Epoch}})
+	}
+	s.dropRehearsals(func(r *rehearsal) bool { return r.isRefiling() && len(r.filings) == 0 })
+}
+
+// after returns what is left to do once some changes of access have come.
+func (p plan) after(changes []*wire.AccessChange) plan {
+	if p.push != nil {
+		return p
+	}
+	p.filings = maps.Clone(p.filings)
+	for _, a := range changes {
+		delete(p.filings, a.Repo)
+	}
+	return p
+}
+
+// expireRehearsals drops those that the horizon has passed. Behind it, a merge may drop a tombstone that the rehearsal never met.
+func (s *Shard) expireRehearsals() {
+	s.dropRehearsals(func(r *rehearsal) bool { return r.hasBegun() && r.epoch < s.progress.Horizon })
+}
+
+func (s *Shard) dropRehearsals(isOver func(*rehearsal) bool) {
+	if len(s.rehearsals) == 0 {
+		return
+	}
+	s.rehearsals = slices.DeleteFunc(s.rehearsals, func(r *rehearsal) bool {
+		if !isOver(r) {
+			return false
+		}
+		r.end()
+		return true
+	})
+	s.sumUpRehearsals()
+}
