@@ -128,7 +128,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why its segments are kept apart |
 | [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
 | [refiling](refiling.md) | Why a huge repository's change of access is one step, and how that got shorter. **Partly superseded by [rehearsals](rehearsals.md)** |
-| [rehearsals](rehearsals.md) | How a huge repository's change of access, or a huge push, holds up nobody else |
+| [rehearsals](rehearsals.md) | How a huge repository's change of access, or a huge push, holds up nobody else. **Partly superseded by [deferred-refiling](deferred-refiling.md)** |
+| [deferred-refiling](deferred-refiling.md) | How such a change holds at once, and the log waits for rehearsals |
 | [what-limits-an-import](what-limits-an-import.md) | How many writes a store gets at once, and what grew with an import's backlog |
 | [room-for-files](room-for-files.md) | How tiny files are kept from filling a shard process's memory |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
