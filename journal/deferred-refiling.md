@@ -36,3 +36,5 @@ A build that deferred every change, and slowed a quarter of the rehearsals, ran 
 - A grant was answered before its refiling. The follower that it asked had the change, but not the entry that made it visible, and so saw nothing to wait for.
 - A new reader's repository had no commit and `lag_seconds` 0.
 - The lag's age was that of the oldest refiling of any repository.
+
+After those fixes, two runs of 100 s with 22 kills had 5,488 pushes and 17,719 pages. Their one violation was a lag reported for a repository with no commit, which only that build defers.
