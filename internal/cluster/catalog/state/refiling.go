@@ -90,7 +90,7 @@ func (t *txn) changeWords(repos []*wire.Repo, change func()) {
 	}
 	first := len(t.update.Access)
 	change()
-	isHuge := files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
+	isHuge := t.isRehearsed && files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
 	deferred := slices.DeleteFunc(slices.Clone(t.update.Access[first:]), func(c *wire.AccessChange) bool {
 		return before[c.Repo] == 0 || !isHuge && t.refilings.running[c.Repo] == nil
 	})

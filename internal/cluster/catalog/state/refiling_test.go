@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -91,6 +92,24 @@ func TestOnlyAHugeRepositoryIsRefiledInALaterEntry(t *testing.T) {
 			require.Equal(t, []uint32{first.Repo, first.Word, 0}, []uint32{second.Repo, second.Word, second.StaysFiled})
 			require.Empty(t, h.refilingRepos())
 		})
+	}
+}
+
+func TestNoEntryOfAnOldFormatDefersARefiling(t *testing.T) {
+	for format := uint32(1); format < Format; format++ {
+		h := openAt(t, t.TempDir())
+		write := func(batch *wire.Batch, command *wire.Command) {
+			command.Id = fmt.Append(nil, h.Meta().Epoch)
+			batch.Format, batch.Commands = format, []*wire.Command{command}
+			h.apply(h.Position().Next(encoded(batch)))
+		}
+		write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}}, setReaders("o/r"))
+		tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: HugeFiles}}
+		write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: "o/r", Repo: 1, Commit: &wire.Commit{Id: "c1", Tree: tree}}}})
+		for _, command := range []*wire.Command{setReaders("o/r", "user:ann"), deleteName("o/r")} {
+			write(&wire.Batch{}, command)
+			require.False(t, h.lastChanges()[0].IsDeferred(), format)
+		}
 	}
 }
 
