@@ -16,6 +16,8 @@ type commonRules struct {
 	declarers words
 	// typesComeFirst says that a variable is declared as "Cart cart", and assignmentsDeclare that its first assignment does it.
 	typesComeFirst, assignmentsDeclare bool
+	// afterArgumentName is the sign in "f(size: 1)", if arguments can have names.
+	afterArgumentName byte
 	// shadows says that a variable may be declared again in the same block, and is then another.
 	shadows bool
 	// modulesAreFiles says that an import which begins with a dot is a path.
@@ -166,11 +168,13 @@ func (*commonRules) endOfValue(s *source, at int) int {
 
 func (*commonRules) specialValue(*resolver, *source, int) (value, bool) { return value{}, false }
 
-// key resolves Ruby's @name, and the name in "Cart { name: … }".
+// key resolves Ruby's @name, an argument's name, and the name in "Cart { name: … }".
 func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 	switch brace := s.around(at); {
 	case c.assignmentsDeclare && isInstanceVariable(s, at):
 		return r.member(r.self(s, at), s.spelling(at)), true
+	case s.kind(brace) == '(' && s.isAny(at-1, '(', ',') && s.kind(at+1) == c.afterArgumentName:
+		return r.argument(s, at), true
 	case s.kind(brace) != '{' || !s.isAny(at-1, '{', ',') || s.kind(at+1) != ':':
 		return nil, false
 	case s.kind(brace-1) == word:

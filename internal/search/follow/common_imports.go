@@ -89,6 +89,8 @@ func declareUsings(s *source) {
 	}
 }
 
+func isAllCapitals(name string) bool { return name == strings.ToUpper(name) }
+
 // isShared reports whether other files can name a declaration.
 func isShared(d *declaration) bool { return d.isAtTop() || d.owner != "" }
 
@@ -148,7 +150,9 @@ func (*commonRules) inPackage(r *resolver, s *source, owner, name string) []targ
 			keep = isShared // as by "import static a.B.*"
 		}
 		if found := r.declaredIn(inRing, name, keep); len(found) > 0 {
-			return outermost(found)
+			found = outermost(found)
+			r.isDoubtful = r.isDoubtful || !found[0].isAtTop() && ring != importedFile && !isAllCapitals(name)
+			return found
 		}
 	}
 	return nil

@@ -20,6 +20,8 @@ type language struct {
 	impliesSelf bool
 	// reopensTypes says that a type may have members in any file of its repository.
 	reopensTypes bool
+	// constructor is the name of the method that makes an instance, if all have the same.
+	constructor string
 	// overloads says that a field and several methods may share a name.
 	overloads bool
 	// sees is the furthest ring whose definitions a file can use by their bare names.
@@ -79,7 +81,7 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\t+NAME(\(.*\))? +[\w*\[(]`,
 	},
 	symbols.Python: {
-		rules: pythonRules{}, family: "Python,Cython", selves: wordsOf("Self"), supers: wordsOf("super"),
+		rules: pythonRules{}, family: "Python,Cython", constructor: "__init__", selves: wordsOf("Self"), supers: wordsOf("super"),
 		keywords: wordsOf("False None True and as assert async await break class continue def del elif else except finally for from global if " +
 			"import in is lambda nonlocal not or pass raise return try while with yield"),
 		builtins: wordsOf("abs all any bool bytes callable classmethod dict dir enumerate filter float format frozenset getattr hasattr hash id int " +
@@ -106,21 +108,21 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: typedField,
 	},
 	symbols.Kotlin: {
-		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var")},
+		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '='},
 		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "as catch class fun import in interface is null object override package private throw try val var when"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit it"),
 		fieldLine: keywordField,
 	},
 	symbols.Scala: {
-		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var")},
+		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '='},
 		family: onTheJVM, sees: importedFile, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "_ case catch class def extends import match new null object override package private throw trait try val var with yield"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit"),
 		fieldLine: keywordField,
 	},
 	symbols.CSharp: {
-		rules:  &commonRules{imports: declareUsings, typesComeFirst: true},
+		rules:  &commonRules{imports: declareUsings, typesComeFirst: true, afterArgumentName: ':'},
 		family: "C#", sees: thisRepo, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
 		keywords: wordsOf(commonKeywords + "as await case catch class const enum finally foreach goto in interface internal is namespace new null out " +
 			"override private protected public readonly ref static struct switch throw try typeof using"),
@@ -144,11 +146,11 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\s+pub(\(\w+\))? NAME: `,
 	},
 	symbols.Swift: {
-		rules:  &commonRules{imports: includes(`import\s+(\w+)`), declarers: wordsOf("let var")},
-		family: "Swift", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self Self"), supers: wordsOf("super"),
+		rules:  &commonRules{imports: includes(`import\s+(\w+)`), declarers: wordsOf("let var"), afterArgumentName: ':'},
+		family: "Swift", constructor: "init", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self Self"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "_ as case catch class enum extension func guard import in is let nil private protocol public static struct " +
 			"switch throw throws try var"),
-		builtins:  wordsOf("Any Bool Double Int String Void"),
+		builtins:  wordsOf("Any Bool Double Int String Void any some"),
 		fieldLine: keywordField,
 	},
 	symbols.PHP: {
@@ -161,7 +163,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Ruby: {
 		rules:  &commonRules{imports: includes(`require(?:_relative)?[ (]+["']([^"'\n]+)`), assignmentsDeclare: true},
-		family: "Ruby", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
+		family: "Ruby", constructor: "initialize", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
 		keywords: wordsOf("and begin case class def do else elsif end ensure false if in module next nil not or rescue return then true unless " +
 			"until when while yield"),
 		builtins: wordsOf("attr_accessor attr_reader extend include private puts raise require require_relative super"),

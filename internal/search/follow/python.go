@@ -173,7 +173,6 @@ func (p *pythonReader) readFunction(first, name int) {
 	for item := range p.items(parameters) {
 		parameter := p.until(item, func(i int) bool { return p.kind(i) != '*' })
 		d := p.bind(parameter, variable)
-		d.parent = name
 		switch {
 		case parameter == parameters+1 && outer != nil && outer.role == class && !p.is(first-1, "staticmethod"):
 			suite.self, suite.selfClass = p.spelling(parameter), outer.declaration

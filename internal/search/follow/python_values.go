@@ -42,26 +42,11 @@ func (pythonRules) specialValue(r *resolver, s *source, last int) (value, bool) 
 	return value{}, false
 }
 
-// key resolves the name of an argument: to a function's parameter, or to one of a class's __init__, or to its field.
+// key resolves the name of an argument.
 func (pythonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 	call := s.around(at)
 	if s.kind(at) != word || s.kind(call) != '(' || s.kind(at+1) != '=' || !s.isAny(at-1, '(', ',') {
 		return nil, false
 	}
-	name := s.spelling(at)
-	parameterOf := func(functions []target) (found []target) {
-		for _, f := range functions[:min(len(functions), filesPerName)] {
-			found = append(found, f.in.named(name, func(d *declaration) bool { return f.role == function && d.parent == f.name })...)
-		}
-		return found
-	}
-	called := r.resolve(s, call-1)
-	if len(called) == 0 || called[0].role == function {
-		return parameterOf(called), true
-	}
-	made := r.valueOfAny(called, 0)
-	if found := parameterOf(r.member(made, "__init__")); len(found) > 0 {
-		return found, true
-	}
-	return r.member(made, name), true
+	return r.argument(s, at), true
 }

@@ -34,7 +34,7 @@ func (r *resolver) bindings(s *source, at int) []target {
 		of := r.valueOf(s, at-1, 0)
 		found := r.member(of, name)
 		if len(found) == 0 && name == "new" { // in Ruby
-			found = r.member(of, "initialize")
+			found = r.member(of, s.constructor)
 		}
 		return s.fittingUse(at, found)
 	}
@@ -135,7 +135,7 @@ func (r *resolver) followImport(t target) []target {
 // member returns the declarations of a name in a module, or in a type or those that it inherits from.
 func (r *resolver) member(of value, name string) []target {
 	switch {
-	case of.in == nil || of.containers > 0 || !r.mayStep():
+	case name == "" || of.in == nil || of.containers > 0 || !r.mayStep():
 		return nil
 	case of.module != nil:
 		return of.in.inModule(r, of.in, of.module, name)
@@ -161,4 +161,24 @@ func (r *resolver) member(of value, name string) []target {
 		}
 	}
 	return r.member(r.typeValue(s, class.typed, 0), name)
+}
+
+// argument resolves the name that a call gives an argument: to a parameter of the function or the constructor, or to the class's field.
+func (r *resolver) argument(s *source, at int) []target {
+	name := s.spelling(at)
+	parameterOf := func(functions []target) (found []target) {
+		for _, f := range functions[:min(len(functions), filesPerName)] {
+			list := f.in.until(f.name, func(i int) bool { return f.in.kind(i) == '(' })
+			found = append(found, f.in.named(name, func(d *declaration) bool { return f.role == function && f.in.around(d.name) == list })...)
+		}
+		return found
+	}
+	called := r.resolve(s, s.around(at)-1)
+	if len(called) == 0 || called[0].role == function {
+		return parameterOf(called)
+	}
+	made := r.valueOfAny(called, 0)
+	return firstFound(
+		func() []target { return parameterOf(r.member(made, s.constructor)) },
+		func() []target { return r.member(made, name) })
 }

@@ -40,7 +40,7 @@ type declaration struct {
 	name int
 	// The bare name means this from the token from, up to the token to. Of several, those with the greatest scope hide the rest.
 	visibility
-	// A member has the name of its type as owner. parent is the name of the type or function that it is written in.
+	// A member has the name of its type as owner. parent is the name of the type that it is written in.
 	owner  string
 	parent int
 	// A type or a function has its body from the token body, up to the token end.
