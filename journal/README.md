@@ -57,6 +57,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
+| [following-names](following-names.md) | How a click finds its definition with no compiler and no new index |
 | [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |

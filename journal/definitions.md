@@ -107,3 +107,23 @@ But they were written after reading the tags that Spur lacked, so they raise "fo
 | Shell | `list=()`, which only Ctags 5.9 tags |
 | JavaScript, TypeScript | Imports, names that are destructured, and `module.exports` |
 | JavaScript | The second tag of `a.f = function f`. A class needn't be found if its line has neither `class` nor `function`, or has `Name.prototype`; if Spur has it, Ctags still agrees |
+
+## Each language
+
+These are the figures that [the manual](../docs/performance/ranking.md#definitions) sums up. Misses are bold.
+
+| | Fresh set: found | Agreed | Large set: found | Agreed |
+|---|---|---|---|---|
+| C | 99.9% | 99.7% | 99.9% | 98.5% |
+| C++ | 99.4% | 98.6% | 99.0% | 97.5% |
+| C# | 99.4% | 95.8% | 99.5% | 95.7% |
+| Go | 100.0% | 100.0% | 100.0% | 100.0% |
+| Java | 99.9% | 97.9% | 99.5% | 99.9% |
+| Kotlin | too few | | 99.8% | **89.1%** |
+| JavaScript | 96.1% | 92.2% | 95.0% | **76.4%** |
+| TypeScript | 99.8% | **76.1%** | 99.4% | **89.2%** |
+| Python | 99.9% | 100.0% | 99.9% | 100.0% |
+| Ruby | 98.9% | 97.8% | **62.0%** | 98.9% |
+| PHP | 100.0% | 98.8% | 99.9% | 98.9% |
+| Rust | 99.7% | 99.1% | 96.4% | 98.5% |
+| Shell | 96.3% | 98.2% | **86.0%** | 95.5% |

@@ -83,3 +83,15 @@ hashicorp/terraform-provider-google, hibernate/hibernate-orm, illumos/illumos-ga
 microsoft/DirectXShaderCompiler, microsoft/referencesource, moby/moby, mono/mono, o3de/o3de, OSGeo/gdal, Perl/perl5, postgres/postgres, qemu/qemu, qt/qtbase,
 rails/rails, reactos/reactos, ruby/ruby, scipy/scipy, spring-projects/spring-framework, Stichting-MINIX-Research-Foundation/minix, tc39/test262, tianocore/edk2,
 u-boot/u-boot, web-platform-tests/wpt, WordPress/WordPress, ziglang/zig.
+
+## The sets
+
+| Set | Unique content | Repositories |
+|---|---|---|
+| Fresh | 323 MB | abseil/abseil-cpp, apache/kafka, Automattic/mongoose, AvaloniaUI/Avalonia, caddyserver/caddy, doctrine/orm, fastify/fastify, gabime/spdlog, git/git, hashicorp/nomad, helix-editor/helix, jekyll/jekyll, ReactiveX/rxjs, sqlalchemy/sqlalchemy, vitejs/vite |
+| Small | 339 MB | apache/lucene, eslint/eslint, etcd-io/etcd, facebook/rocksdb, jellyfin/jellyfin, laravel/framework, mastodon/mastodon, nestjs/nest, redis/redis, scikit-learn/scikit-learn, square/okhttp, tokio-rs/tokio |
+| Large | 10 GB | [53 repositories](#the-large-set), of which seven were used in tuning |
+
+Ranking was to add at most 15% to a page's CPU and 20% to indexing, and ranking several words nothing more. This times pages of several words:
+
+    go test ./internal/index/shard -run - -bench SeveralWords -benchtime 5x -source REPOS -dir DIR

@@ -33,6 +33,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		query.MaxLength, query.MaxTerms, query.MaxDepth, query.MaxProgram, query.MaxWideClasses,
 		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS,
 		api.MaxPageBytes, api.MaxPageBytes, int64(api.MaxExportMS * time.Millisecond), int64(limits.ExportAge), limits.FolderEntries,
+		api.MaxSourceBytes, api.MaxSymbols,
 
 		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ShardPathBytes, limits.RepoOverlengthBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
