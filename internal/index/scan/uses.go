@@ -1,8 +1,8 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A uses: term is planned and probed as its whole word is, and its truth says only whether the content has that word.
@@ -41,10 +42,10 @@ func (f *file) verifyUses(term int, grammar symbols.Grammar, on *account) query.
 	f.read(wholeText)
 	on.countVerified(f.text)
 	holds := false
-	for range f.usesOf(f.patterns[term].usedNames, grammar, on) {
+	f.usesOf(f.patterns[term].usedNames, grammar, on).Each(0, func(int, int) int {
 		holds = true
-		break
-	}
+		return len(f.text)
+	})
 	if f.err != nil {
 		return query.Maybe
 	}
@@ -52,18 +53,19 @@ func (f *file) verifyUses(term int, grammar symbols.Grammar, on *account) query.
 	return tri(holds)
 }
 
-// usesOf yields those in the text buffer, which must be the whole text. It ends early if the request must stop.
-func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) iter.Seq2[int, int] {
+// usesOf returns those in the text buffer, which must be the whole text. They end early if the request must stop.
+func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) symbols.Uses {
 	var definitions []symbols.Definition
 	for _, d := range f.definitions {
 		if d.Grammar == grammar {
 			definitions = append(definitions, d.Definition)
 		}
 	}
-	return symbols.Uses(grammar, f.text, definitions, names, func(read int) bool {
+	pace := func(read int) bool {
 		on.countSteps(read * (stepsToLex + len(names) - 1))
 		return f.err == nil
-	})
+	}
+	return symbols.Uses{Grammar: grammar, Text: f.text, Definitions: definitions, Wanted: names, Pace: pace}
 }
 
 // auditUses settles the uses: terms for the best location that may match, and then for the next, until one still may.
@@ -103,32 +105,26 @@ func (d *describer) usedNames(grammar symbols.Grammar) (names []string) {
 // addUses adds to a chunk of the whole text the uses that a collector with these options may show, and those of
 // one more line, which tell it that there are more. A file may have millions, so the rest aren't listed.
 func (d *describer) addUses(chunk *match.Chunk, names []string, grammar symbols.Grammar, options match.Options) {
-	// A line weighs this much more than the distance between the uses that are kept of it, at the least.
-	const leastWeight = 32
 	marked := slices.Clone(chunk.Names)
-	at := lineCounter{text: d.text}
-	var lines, lastLine uint32
-	var firstInLine, lastStart, weight int
-	for start, end := range d.usesOf(names, grammar, &d.uncharged) {
-		line := uint32(at.lineOf(start)) + 1
-		if line <= options.AfterLine || line == lastLine && start-firstInLine > match.MaxLine {
-			continue
-		}
-		if line != lastLine {
-			// Keeping room for uses takes their number, even if they are for a later piece.
-			isFull := !options.NamesFirst && weight-(match.MaxLine+leastWeight) > options.MaxBytes
-			if isFull {
-				break
-			}
-			lines, lastLine, firstInLine, lastStart = lines+1, line, start, start
-			weight += leastWeight
-		}
-		weight, lastStart = weight+start-lastStart, start
+	// weight is at most that of the lines so far. shownEnd is the furthest that the last one's window may reach.
+	var lines, weight, lineEnd, shownEnd int
+	d.usesOf(names, grammar, &d.uncharged).Each(match.LineOffset(*chunk, options.AfterLine+1), func(start, end int) (from int) {
 		marked = append(marked, match.Name{Start: start, End: end, IsUse: true})
-		if lines > options.MaxLines {
-			break
+		if start >= lineEnd {
+			// Keeping room for uses takes their number, even if they are for a later piece.
+			if lines == int(options.MaxLines) || weight >= options.MaxBytes && !options.NamesFirst {
+				return len(d.text)
+			}
+			rest, _, _ := bytes.Cut(d.text[start:], []byte("\n"))
+			lineEnd, shownEnd = start+len(rest), start+match.MaxLine
+			least := wire.Line{Text: rest[:min(len(rest), match.MaxLine/2)]}
+			lines, weight = lines+1, weight+least.Weight()
 		}
-	}
+		if end >= shownEnd {
+			return lineEnd
+		}
+		return end
+	})
 	slices.SortFunc(marked, func(a, b match.Name) int { return cmp.Compare(a.Start, b.Start) })
 	chunk.Names = marked
 }

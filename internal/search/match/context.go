@@ -64,12 +64,12 @@ func (r *lineReader) read(number uint32) (text []byte, ok bool, err error) {
 	if r.ended {
 		return nil, false, nil
 	}
-	rest := r.rest.Text[lineOffset(r.rest, number):]
+	rest := r.rest.Text[LineOffset(r.rest, number):]
 	if len(rest) == 0 {
 		if r.rest, err = r.chunkAt(number); err != nil {
 			return nil, false, err
 		}
-		rest = r.rest.Text[lineOffset(r.rest, number):]
+		rest = r.rest.Text[LineOffset(r.rest, number):]
 	}
 	r.ended = len(rest) == 0
 	text, rest, _ = bytes.Cut(rest, newline)

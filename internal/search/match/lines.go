@@ -127,12 +127,12 @@ func linesWith(text []byte, names []Name) (count int) {
 func (c *Collector) addOnlyLines(chunk Chunk) {
 	start, startLine, names := 0, chunk.FirstLine, chunk.Names
 	for _, number := range c.only {
-		start += lineOffset(Chunk{Text: chunk.Text[start:], FirstLine: startLine}, number)
+		start += LineOffset(Chunk{Text: chunk.Text[start:], FirstLine: startLine}, number)
 		startLine = number
 		if start == len(chunk.Text) || c.result.More || c.work.err != nil {
 			return
 		}
-		end := start + lineOffset(Chunk{Text: chunk.Text[start:]}, 1)
+		end := start + LineOffset(Chunk{Text: chunk.Text[start:]}, 1)
 		c.inLine = c.inLine[:0]
 		for ; len(names) > 0 && names[0].Start < end; names = names[1:] {
 			if name := names[0]; name.Start >= start {
@@ -226,7 +226,7 @@ func (c *Collector) beginScans(chunk Chunk) {
 		c.options.AfterLine = c.only[0] - 1
 	}
 	if c.options.AfterLine >= chunk.FirstLine {
-		skipped = lineOffset(chunk, c.options.AfterLine+1)
+		skipped = LineOffset(chunk, c.options.AfterLine+1)
 	}
 	for _, m := range c.matchers {
 		c.scans = append(c.scans, scan{})
@@ -244,8 +244,8 @@ func (c *Collector) beginScans(chunk Chunk) {
 	}
 }
 
-// lineOffset returns where a line starts in a chunk, or the chunk's length if it ends sooner.
-func lineOffset(chunk Chunk, line uint32) int {
+// LineOffset returns where a line starts in a chunk, or the chunk's length if it ends sooner.
+func LineOffset(chunk Chunk, line uint32) int {
 	const stride = 256 // Counting a few lines at once is quicker than finding each.
 	rest, number := chunk.Text, chunk.FirstLine
 	for len(rest) > stride && number+1 < line {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 )
 
 // Name is a word of code: a name or a keyword, outside comments and strings.
@@ -98,7 +99,8 @@ func (r *nameReader) emit(name Name) {
 	if r.stopped || name.Start >= name.End || name.Start < r.last.End {
 		return
 	}
-	if syntax.IsWordChar(rune(r.at(name.Start-1))) && syntax.IsWordChar(rune(r.text[name.Start])) { // the rest of a shell's \ls
+	first := r.text[name.Start]
+	if !utf8.RuneStart(first) || syntax.IsWordChar(rune(r.at(name.Start-1))) && syntax.IsWordChar(rune(first)) { // the rest of a shell's \ls
 		return
 	}
 	r.last, r.afterLast = name, 0

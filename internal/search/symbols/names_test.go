@@ -38,6 +38,7 @@ var namesCases = []struct {
 	{Swift, `a!.b("c \(d) e", .f)`, "a a.b d .f"},
 	{PHP, "a <?php $b->c(D\\E::f() . g(), \"h $i->j {$k->l()} \\$m\", '$n', <<<X\no $p\nX); ?> q", "$b $b.c D D.E E.f g $i $i.j $k $k.l $p"},
 	{Shell, "do-it $A/b \"c $D ${E:-f} $(g) `h`\" '$I' ${#J} $((K-1)) `l` # m\nn <<X\no $P\nX\nn <<'X'\n$Q\nX\nR+=1", "do-it A D E g h J K l n P n R"},
+	{Shell, `a \bc \世界`, "a"},
 	{Component, "<Cart a=\"b\" @click=\"c(d)\">it's {{ e.f }}</Cart><!-- {g} --><script>h('i')</script>{#if j}k{/if}<style>l { m: n }</style>", "Cart c d e e.f h if j"},
 }
 

@@ -2,44 +2,49 @@ package symbols
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 )
 
 const (
-	// paceEvery is the bytes that Uses reads between calls of pace, unless one token is longer. That takes about 0.1 ms.
+	// paceEvery is the bytes that Uses reads between calls of Pace, unless one token is longer. That takes about 0.1 ms.
 	paceEvery = 32 << 10
 	// Searching searchedPerRead bytes for a name takes about as long as reading one.
 	searchedPerRead = 16
 )
 
-// Uses yields the start and the end of each of a text's Names that is one of some names, and none of its definitions.
-// Those are what Find gave. It reads no further than the last place where a name's bytes occur.
-//
-// pace is told how many more bytes have been read, now and then and at the end. It reports whether to go on.
-func Uses(g Grammar, text []byte, definitions []Definition, names []string, pace func(read int) bool) iter.Seq2[int, int] {
-	return func(yield func(start, end int) bool) {
-		later := definitions
-		stops := names
-		if g == Ruby {
-			stops = append(slices.Clip(names), endOfRuby)
-		}
-		s := newSkimmer(text, stops, pace)
-		readNames(g, text, s, func(name Name) bool {
-			if !s.reach(name.End) { // Those in a string are no tokens.
-				return false
-			}
-			if !slices.ContainsFunc(names, func(wanted string) bool { return wanted == string(text[name.Start:name.End]) }) {
-				return true
-			}
-			for len(later) > 0 && later[0].Start < name.Start {
-				later = later[1:]
-			}
-			isDefinition := len(later) > 0 && later[0].Start == name.Start
-			return isDefinition || yield(name.Start, name.End)
-		})
-		pace(s.unpaced)
+// Uses are those of a text's Names that are among some wanted ones, and that are none of its definitions.
+type Uses struct {
+	Grammar Grammar
+	Text    []byte
+	// Definitions are what Find gave.
+	Definitions []Definition
+	Wanted      []string
+	// Pace is told how many more bytes have been read, now and then and at the end. It reports whether to go on.
+	Pace func(read int) bool
+}
+
+// Each visits the uses from an offset on. visit returns the offset from which it wants the next, or the text's length for none.
+// The text is lexed from its start, but no further than the last place where a wanted name's bytes occur.
+func (u Uses) Each(from int, visit func(start, end int) (from int)) {
+	stops := u.Wanted
+	if u.Grammar == Ruby {
+		stops = append(slices.Clip(stops), endOfRuby)
 	}
+	s := newSkimmer(u.Text, stops, u.Pace)
+	s.from = from
+	later := u.Definitions
+	readNames(u.Grammar, u.Text, s, func(name Name) bool {
+		for len(later) > 0 && later[0].Start < name.Start {
+			later = later[1:]
+		}
+		isDefinition := len(later) > 0 && later[0].Start == name.Start
+		isSpelledSo := func(wanted string) bool { return wanted == string(u.Text[name.Start:name.End]) }
+		if name.Start >= s.from && !isDefinition && slices.ContainsFunc(u.Wanted, isSpelledSo) {
+			s.from = visit(name.Start, name.End)
+		}
+		return s.reach(name.End) && s.from < len(u.Text) // The names in a string are no tokens, so nothing else counts them.
+	})
+	u.Pace(s.unpaced)
 }
 
 // skimmer lets a nameReader pass over code that holds none of the wanted names.
@@ -50,6 +55,8 @@ type skimmer struct {
 	// text is whole, even while the reader is kept to a part of it.
 	text  []byte
 	names [][]byte
+	// from is the offset before which nothing is wanted.
+	from int
 	// occurrences has the next one of each name, or the text's length. nearest is the least of them.
 	occurrences []int
 	nearest     int
@@ -112,7 +119,7 @@ func (s *skimmer) skim(l *lexer) bool {
 	if l.end <= s.stop || l.heredocs.count > 0 { // A heredoc's body begins at a newline, which is no opener.
 		return true
 	}
-	occurrence := s.nextOccurrence(l.end)
+	occurrence := s.nextOccurrence(max(l.end, s.from))
 	if occurrence == len(s.text) {
 		return false
 	}

@@ -12,9 +12,14 @@ import (
 )
 
 func startsOfUses(g Grammar, text []byte, definitions []Definition, names ...string) (starts []int) {
-	for start := range Uses(g, text, definitions, names, func(int) bool { return true }) {
+	return startsOf(Uses{g, text, definitions, names, func(int) bool { return true }})
+}
+
+func startsOf(uses Uses) (starts []int) {
+	uses.Each(0, func(start, end int) int {
 		starts = append(starts, start)
-	}
+		return end
+	})
 	return starts
 }
 
@@ -82,10 +87,22 @@ func TestUsesReportsItsWorkOftenAndStopsWhenTold(t *testing.T) {
 			calls++
 			return calls < 5
 		}
-		for range Uses(c.grammar, text, nil, []string{"last"}, pace) {
-			require.Fail(t, "it went on", c)
-		}
+		require.Empty(t, startsOf(Uses{c.grammar, text, nil, []string{"last"}, pace}), c)
 		require.Equal(t, 6, calls, c)
+	}
+}
+
+func TestUsesGoOnFromAnyOffset(t *testing.T) {
+	text := []byte("ab /* ab\nab */ cab ab `ab${ab}` ab")
+	uses := Uses{JavaScript, text, nil, []string{"ab"}, func(int) bool { return true }}
+	for from := 1; from <= len(text); from++ {
+		var got []int
+		uses.Each(0, func(start, end int) int {
+			got = append(got, start)
+			return max(from, end)
+		})
+		want := slices.DeleteFunc([]int{0, 19, 27, 32}, func(start int) bool { return start > 0 && start < from })
+		require.Equal(t, want, got, from)
 	}
 }
 
@@ -95,9 +112,7 @@ func TestUsesDoesNotLexPastTheLastOccurrence(t *testing.T) {
 		total += read
 		return true
 	}
-	for start := range Uses(Go, text, nil, []string{"first"}, pace) {
-		require.Zero(t, start)
-	}
+	require.Equal(t, []int{0}, startsOf(Uses{Go, text, nil, []string{"first"}, pace}))
 	require.Less(t, total, len(text)/10)
 }
 
