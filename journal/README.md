@@ -77,6 +77,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | **Queries** | |
+| [uses](uses.md) | How `uses:` and outlines come from the lexer alone, and how they compare with real parsers |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
 | [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |
 | [planner](planner.md) | How a regex becomes required substrings |

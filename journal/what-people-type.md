@@ -110,7 +110,25 @@ The benchmark's messages have one value each. Of 55 searches that a model typed 
 | **A fallback in the first answer: the first clause of three words** | One more field, and one more search where the first finds nothing |
 
 Only the last was built. Logs with fields, `file:line` and names in use such as `new Cart()` got sure suggestions too. And the phrase had made `func NewHead` find `func NewHeadReader` first,
-so after a keyword it must end with the name. Still missed: a message whose values a test also spells out, one with `path: ` or `user: ` in it, which is refused with a suggestion, and misspelt names.
+so after a keyword it must end with the name. Misspelt names are still missed.
+
+### Prefixes and layers
+
+The first clause was the wrong guess for an error that wraps others: the line that made it is the innermost, unless that is the operating system's, and those texts are few enough to list.
+A message of three or more parts now suggests its innermost layer, and falls back to the others. One of two parts may be a single string, so it is still tried whole first.
+Runtimes' prefixes are cut off as a log's are. And a manual or a test that quotes the whole message no longer silences the suggestion: the first hit's key tells its role.
+
+Errors were generated from the strings in each repository's source, with values filled in and random outer layers. A case counts if its own line is in the first five files, directly or by the sure suggestion or its fallback, among 13 repositories.
+
+| Pasted | Tuned on caddy, flask and netty: before | After | Held out, restic, cli/cli, scrapy and celery: before | After |
+|---|---|---|---|---|
+| `Error: ` and a message of Go | 46 of 60 | 60 | 99 of 120 | 111 |
+| The same in two layers | 11 | 56 | 12 | 107 |
+| In three | 1 | 59 | 2 | 95 |
+| A layer over `no such file or directory` | 43 | 56 | 88 | 102 |
+| An exception of Python or Java | 14 of 78 | 76 | 90 | 117 |
+
+A message with `path: ` or `user: ` in it is still refused, as seven of the 600 were. If it has a prefix, the refusal suggests its layers.
 
 ## Blaming binary files
 
