@@ -708,7 +708,7 @@ components:
         closed_epoch: {type: integer, description: The cluster's epoch when a sync last vouched for those two.}
         held: {type: string, description: The commit that it had when it was last emptied.}
         branch: {type: string, description: A hash of the indexed branch's name.}
-        remote: {type: string, description: A hash of the remote of the clone that was pushed.}
+        remote: {type: string, description: "A hash of the remote of the clone that was pushed, or of a plain folder's inode and birth."}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 

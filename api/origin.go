@@ -35,6 +35,7 @@ type Notes struct {
 	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
 	Branch string `json:"branch,omitempty"`
 	// Remote is the hash of the remote of a git repository in a folder. It tells a clone from a fork's at the same path.
+	// For a plain folder it is that of the folder's inode and birth, which tell it from another at the same path.
 	Remote string `json:"remote,omitempty"`
 }
 

@@ -38,7 +38,10 @@ Discovery goes by the disk alone. `gitpush` went from 4,440 lines to about 3,700
 - **A folder's other files are one repository.** Loose files used to be left out, so a nightly `spur push --public ~/src` would have published them after the upgrade. `--public` therefore doesn't apply to that repository.
 - **Every `.gitignore` above a folder counts,** also outside a work tree. The upgrade tells users to push a subfolder by its own path, which would otherwise have shown what the folder above had kept out.
 - **The scratch repository stays.** One `git ls-files` would be shorter. But it lists nothing in an ignored `dist/`, and misreads rules in UTF-16, which has leaked before. Git's excludes are put before the top `.gitignore`'s lines, which gives them git's own precedence.
-- **`spur up` doesn't push even deletions** to a shared plain folder. That would take a deleted secret out of the index, and show no one anything new. But a build that clears its folder would empty the repository until someone named it. So the file stays, and every answer says that the repository is stale.
+- **`spur up` pushes only deletions** to a shared plain folder. At first it pushed nothing, so a deleted secret stayed public, in answers that called it stale. Deleting on the path's word alone would be a guess too: another folder there would gut the repository.
+  So each push notes a hash of the folder's inode and birth time, and only that very folder may delete. That proves nothing of new files, since the leaks above all happened within one folder.
+  A build that clears its folder would leave holes until someone named the repository. So a file must be gone at two checks, 15 s apart, and an empty folder deletes nothing. A slower build can still cause that. We took that risk over the secret.
+  A repository that an earlier release pushed gets its note with its next push, or when `spur up` finds the folder unchanged.
 
 ## The typed origin
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -88,4 +89,25 @@ func TestUpSaysThatItNoLongerFollowsASharedFolder(t *testing.T) {
 	awaitStale(1)
 	s.must("repo", "set", "me/site", "--public=false")
 	s.awaitHolders(s.AdminToken, "third", "me/site")
+}
+
+func TestUpTakesADeletedFileOutOfASharedFolder(t *testing.T) {
+	t.Parallel()
+	dir := pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), files{"a": "first\n", "oops": "secret\n"})
+	s := newUser(t, dir.Path).site(t)
+	s.awaitHolders(s.AdminToken, "secret", "me/site")
+	admin, err := client.New(client.Config{Server: s.URL, Token: s.AdminToken})
+	require.NoError(t, err)
+	repo, err := admin.Repo(t.Context(), "me/site")
+	require.NoError(t, err)
+	if repo.Origin.Remote == "" {
+		t.Skip("this file system doesn't say when a folder was made")
+	}
+	s.must("repo", "set", "me/site", "--public")
+
+	dir.Write(files{"b": "second\n"})
+	require.NoError(t, os.Remove(dir.Join("oops")))
+	s.awaitHolders(s.AdminToken, "secret")
+	s.finds(stranger, "first", "me/site")
+	s.finds(stranger, "second")
 }

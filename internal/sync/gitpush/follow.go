@@ -46,7 +46,7 @@ type FollowConfig struct {
 
 // Follow indexes the paths, and then pushes new commits, changed folders and
 // new repositories under them until ctx ends. It deletes no repository, and names
-// none, so it can't follow a plain folder that others can read. It fails only
+// none, so of a plain folder that others can read it follows only the deletions. It fails only
 // if Discover does at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
 	f := follower{FollowConfig: config, now: time.Now}
@@ -67,6 +67,7 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 	changed := f.changed(ctx)
 	pause = max(followEvery, idleShare*f.now().Sub(began))
 	f.push(ctx, changed)
+	f.withdrawDeleted(ctx)
 	f.reportStopped(ctx)
 	return pause
 }
@@ -104,7 +105,8 @@ type followed struct {
 	// isLeftOut says that looks have passed it over since its last push, which has been logged. It is pushed as soon as it is back.
 	isLeftOut bool
 	// omissions are those of its last push, which have been logged.
-	omissions []string
+	omissions  []string
+	withdrawal withdrawal
 }
 
 func (f *follower) start(ctx context.Context) error {

@@ -55,8 +55,11 @@ func (s *Source) folderClone() (clone git.Repo, ok bool) {
 	return tree.repo, isGit && FolderOf(s.Origin.Place) != ""
 }
 
-// remoteNote returns "" unless the source is a git repository in a folder.
+// remoteNote returns a source's Notes.Remote, which is "" for a mirror.
 func (s *Source) remoteNote(ctx context.Context) (string, error) {
+	if plain, isPlain := s.tree.(*folder); isPlain {
+		return plain.note(), nil
+	}
 	clone, ok := s.folderClone()
 	if !ok {
 		return "", nil

@@ -84,6 +84,7 @@ func NewServer(t testing.TB) *Server {
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
 		return api.SearchResponse{Snapshot: fmt.Sprintf("%s-%d-0", cluster, 1+s.restores*wire.GenerationGap)}, nil
 	}))
+	mux.HandleFunc("POST /api/v1/export", s.exportPaths)
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
@@ -303,6 +304,17 @@ func (s *Server) formerNames(r *http.Request, _ *json.Decoder) (any, *api.Error)
 		}
 	}
 	return list, nil
+}
+
+// exportPaths knows only the query repo:NAME.
+func (s *Server) exportPaths(w http.ResponseWriter, r *http.Request) {
+	var req api.ExportRequest
+	_ = json.NewDecoder(r.Body).Decode(&req)
+	name := strings.TrimPrefix(req.Query, "repo:")
+	for path := range s.Files(name) {
+		_ = api.Encode(w, api.ExportFile{Repo: name, Commit: s.Repo(name).IndexedCommit, Path: path})
+	}
+	_ = api.Encode(w, api.ExportDone{Done: true})
 }
 
 func (s *Server) session(*http.Request, *json.Decoder) (any, *api.Error) {
