@@ -27,13 +27,13 @@ Such a push is a remove and an add of one blob, so both go to one shard. It land
 
 So the content is as certain as that of a file which the push leaves alone. A token that can only push is still refused, whatever is stored.
 
-## What stays open
+## The limit that stays
 
 In a damaged repository the tree may name content that is lost, and only a shard can say which. To accept the push would acknowledge a file that exists nowhere, where a 422
 brings the content that a refill needs. So the blob must still be searchable there, though it may be sound and its shard only down.
 
 **Tests.** `TestAttributesChangeByIDThoughNoShardHasTheContent` and the others in `attributes_test.go` of `internal/cluster/ingest`, `internal/index/shard` and `test/repair`.
-`TestADamagedRepositorysSoundFileChangesItsAttributesByID` is expected to fail.
+`TestADamagedRepositorysSoundFileChangesItsAttributesByIDOnceItsShardAnswers` has the limit.
 
 **Cost.** If the earlier push turns out to be lost, the client has no longer been made to send that file twice. Fingerprints collide more often, and the push then gets 503 and can be sent again:
 at 2 million files, about one push in 2 million for each distinct set of attributes in the tree. A shard that hangs still delays the push by its lookup, 3 seconds at most for each 16,384 blobs.

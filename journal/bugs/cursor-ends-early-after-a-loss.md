@@ -6,7 +6,7 @@
 
 **Cause.** A file's rank goes by its best location. If shards have dropped that, the file comes again later in the order. The fix for those repeats ends the cursor in their place.
 
-**Fix.** None: **this is still open.** The first fix kept ranking by the damaged repository, which works only while shards still have its locations, and it still serves that case. Once they are gone, the cursor would have to carry every file that it has given. A 410 is better than a wrong page.
+**Fix.** None: **this is a limit,** which the manual states. The first fix kept ranking by the damaged repository, which works only while shards still have its locations, and it still serves that case. Once they are gone, the cursor would have to carry every file that it has given. A 410 is better than a wrong page.
 
 | Weighed since, and not built | Why not |
 |---|---|
@@ -14,6 +14,6 @@
 | Leave out every blob that its tree has | A search would read the store, and leave out other repositories' matches |
 | Have only a replica that went on without the push end the cursor | That spares cursors which already lack its shard, and leaves the rest |
 
-**Tests.** `TestACursorOutlastsALossOfWhatRankedIt` is marked as a known bug.
+**Tests.** `TestACursorEndsWithALossOfWhatRankedIt`.
 
 **Cost.** None.

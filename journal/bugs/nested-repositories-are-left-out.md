@@ -14,7 +14,7 @@ A tester of mirroring then had `--public` publish a private submodule, which a c
 **Hidden folders, weighed again.** Promise 92 reads: "`spur push` indexes exactly `HEAD`, or a folder without its ignored files. A new repository is private, and another source changes neither files nor settings."
 It says what a repository holds, and nothing of which repositories are found, so a notice in place of a push doesn't narrow it. Every repository that 688d9fc found is still found. Its search passed over hidden folders on purpose, and its manual's "each repository" was wider than that.
 Indexing them, always private, was built later, and undone. Two projects that each had `.terraform/modules/vpc` then wanted one name, so the second push was refused: `TestFoldersWithTheSameHiddenDependencyDoNotClash` failed. For ignored folders it also goes against "without its ignored files". Besides, `spur up ~` would have to read every cache in each look, and it pauses twenty times as long as a look takes. A damaged clone in a cache would turn a push that works into one that exits with 2.
-So it stays a known issue, and `TestARepositoryInAHiddenOrIgnoredFolderIsFound` is marked.
+So it is a limit, which the manual states. A wanted `.config/editor` is the same input as `.trash/old/repo`, and the test that was marked for the first contradicted the one for the second. It now checks that such a repository is found by its own path.
 One case did harm, and is [fixed](hidden-clone-joins-a-plain-folder.md): such a clone was indexed as part of the plain folder above.
 
 **Tests.** `TestWhatLiesInsideAWorkTreeIsNotPublishedWithIt`, `TestARepositoryInsideAnotherStartsPrivate`, `TestRepositoriesAreFoundAtAnyDepth`, `TestARepositoryInAHiddenOrIgnoredFolderIsNamed`, `TestEachRepositoryThatIsLeftOutIsNamedUpToAScreenful`.

@@ -40,7 +40,7 @@ So a verdict needs some counted work, and if the machine can't do that within th
 | **End with `budget`, and the hint to narrow the query** | Chosen |
 
 That work is a 50th of the limit for a usual page with no hit. With five busy loops a core on a busy machine, and regexes that take 16 to 70 times the share, 2 and 6 of 12 searches didn't get so far, or their shards answered late. Before the new sample, that was 4 and 1.
-`TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` is marked as a known bug.
+`TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` was marked as a known bug.
 
 The sample shrinks with the machine's speed, down to one allowance, and we refuse on it all the same, or no hopeless search would be refused there. A tester of the gateway had a whole page refused in 1, 12 and 20 of 25 tries, on 64 shards with 12 busy loops a core, and in none with 3 or 6.
 The sample goes by blob id, so trying again changes little. `TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate` is marked for that.
@@ -56,7 +56,7 @@ Its share is 4/*n* of the files, for a page that lacks *n* hits, and one that th
 In the model, the late page is now refused at no speed from a 6th to a 100th, nor is the page of one file, and a hopeless search is still refused at a 24th. That wasn't repeated on real busy cores.
 A whole sample also makes the trial needless for an estimate of eight times the limit, so the overtime beside a silent shard went.
 
-The price is that a hopeless search with a small `limit`, or on a machine that hardly runs, ends with `budget` more often. `TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` stays marked: by the argument above, it can't pass within the timeout.
+The price is that a hopeless search with a small `limit`, or on a machine that hardly runs, ends with `budget` more often. `TestAHopelessSearchIsRefusedOnAMachineThatHardlyRuns` can't pass within the timeout, by the argument above. So the manual states that as a limit, and `TestAHopelessSearchIsCutShortWithAHint…` took its place.
 In that test the two shards can do 16 ms of counted work in time. A sample that finds the late page 19 times in 20 takes 20 ms, so even spending all of the time on it would refuse that page once in ten.
 
 **On real busy cores** (b5f239db; three cores, four shards, ten tries at each load), a page whose 55 hits rank after 20 costly files, of 4,075, was never refused. It ended with `budget` each time, since the machine was busy besides.

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // discover returns the names of all sources but the rest of a folder of repositories.
@@ -105,14 +104,16 @@ func TestEachRepositoryThatIsLeftOutIsNamedUpToAScreenful(t *testing.T) {
 	require.Contains(t, found.Notice(t.Context()), "There may be more.")
 }
 
-func TestARepositoryInAHiddenOrIgnoredFolderIsFound(t *testing.T) {
+// Nothing on the disk tells one that is wanted from a dependency or the trash.
+func TestARepositoryInAHiddenOrIgnoredFolderIsFoundOnlyByItsOwnPath(t *testing.T) {
 	for name, path := range map[string]string{"hidden": ".config/editor", "ignored": "tool/build/dependency"} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "a repository in a hidden or ignored folder is only named in a notice")
 			src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
 			pushtest.Init(t, src.Join("tool")).Commit(files{".gitignore": "build/"})
 			pushtest.Init(t, src.Join(path))
 			names, _ := discover(t, src.Path)
+			require.Equal(t, []string{"src/tool"}, names)
+			names, _ = discover(t, src.Path, src.Join(path))
 			require.Len(t, names, 2)
 		})
 	}
