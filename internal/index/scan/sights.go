@@ -199,10 +199,10 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 		}
 		var positions locations.Positioner
 		var private []listedDoc
-		for doc, span := range d.inBoth(in.Segment, run) {
+		d.eachInBoth(in.Segment, run, func(doc uint32, span locations.Span) {
 			forRefs.add(doc, span.Tiers())
 			if run.OnlyReranks() {
-				continue
+				return
 			}
 			next.isPlaced = next.isPlaced || span.Tiers() != 0
 			for list, position := range positions.Private(span) {
@@ -214,7 +214,7 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 				endings = next.updatePublic(doc, period, from.lastEpoch, endings)
 				labels.update(doc, span, d.spans, period)
 			}
-		}
+		})
 		next.private[i] = newPrivateDocs(private, d.pacer)
 	}
 	next.endings = known.endings.With(endings, d.horizon)
@@ -234,30 +234,23 @@ func (in *contentSights) updatePublic(doc uint32, period locations.Period, known
 	return endings
 }
 
-// inBoth yields a segment's docs whose blobs have events in a run, with those. It walks whichever is quicker.
-func (d *derivation) inBoth(seg *segment.Segment, run *locations.Run) iter.Seq2[uint32, locations.Span] {
+// eachInBoth visits a segment's docs whose blobs have events in a run, with those. It walks whichever is quicker.
+func (d *derivation) eachInBoth(seg *segment.Segment, run *locations.Run, visit func(doc uint32, span locations.Span)) {
 	// Going by blob reads all tables in order, and going by doc misses the processor's cache in each.
 	const perBlob, lookupsPerProbe = 200 * time.Nanosecond, 4
-	byDoc := func(yield func(uint32, locations.Span) bool) {
+	if int(seg.Len()) < run.Blobs()/lookupsPerProbe {
 		for doc := range seg.Len() {
 			d.pacer.Did(perBlob)
-			if span, ok := run.Span(seg.Key(doc).ID); ok && !yield(doc, span) {
-				return
+			if span, ok := run.Span(seg.Key(doc).ID); ok {
+				visit(doc, span)
 			}
 		}
+		return
 	}
-	byBlob := func(yield func(uint32, locations.Span) bool) {
-		for id, span := range run.Spans() {
-			d.pacer.Did(perBlob)
-			for doc := range seg.Copies(id) {
-				if !yield(doc, span) {
-					return
-				}
-			}
+	for id, span := range run.Spans() {
+		d.pacer.Did(perBlob)
+		for doc := range seg.Copies(id) {
+			visit(doc, span)
 		}
 	}
-	if int(seg.Len()) < run.Blobs()/lookupsPerProbe {
-		return byDoc
-	}
-	return byBlob
 }
