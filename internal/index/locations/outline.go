@@ -6,12 +6,16 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// These read a whole run, so they are for the outline of a tiny shard.
+// These may read a whole run, so they are for the outline of a tiny shard.
 
 // StillAround returns the epochs around one at which the stack has the same live locations. Until isn't among them.
 func (s Stack) StillAround(epoch uint64) Period {
 	still := Period{Until: Forever}
 	for _, r := range s {
+		if last := r.LastEpoch(); last <= epoch {
+			still.Since = max(still.Since, last)
+			continue
+		}
 		for n := range uint32(r.Len()) {
 			if at := (Ref{r, n}).epoch(); at <= epoch {
 				still.Since = max(still.Since, at)
@@ -23,16 +27,28 @@ func (s Stack) StillAround(epoch uint64) Period {
 	return still
 }
 
-// LiveAt yields the positions that are live at an epoch, whoever can read them.
-func (l *Lives) LiveAt(r *Run, epoch uint64) iter.Seq2[uint32, Ref] {
-	return func(yield func(uint32, Ref) bool) {
-		dead := l.dead.Fork(nil)
-		for position := range l.endings.At(epoch) {
-			dead.Remove(position)
+// LiveAt returns the positions that are live at an epoch, whoever can read them. It takes sc's memory.
+func (l *Lives) LiveAt(r *Run, epoch uint64, sc *segment.Scratch) segment.Subset {
+	live := l.dead.Complement(r.Positions(), sc)
+	for position := range l.endings.At(epoch) {
+		live.Add(position)
+	}
+	if r.LastEpoch() <= epoch {
+		return live
+	}
+	for position := range r.Positions() {
+		if r.At(position).epoch() > epoch {
+			live.Remove(position)
 		}
-		for position := range r.Positions() {
-			at := r.At(position)
-			if !dead.Has(position) && at.epoch() <= epoch && !yield(position, at) {
+	}
+	return live
+}
+
+// ByReaders yields each reader list in order, with its positions. That of the public is 0.
+func (r *Run) ByReaders() iter.Seq2[uint32, List] {
+	return func(yield func(uint32, List) bool) {
+		for row := r.firstKeyRows[ByReaders]; row < r.firstKeyRows[ByReaders+1]; row++ {
+			if !yield(r.keys[row].id, r.postings[r.keys[row].start:r.keys[row+1].start]) {
 				return
 			}
 		}
@@ -52,7 +68,8 @@ func (r *Run) PathSignatures(sc *segment.Scratch) (_ segment.Signatures, ok bool
 
 // PathSignatureOf returns which of the PathSignatures is a position's.
 func (r *Run) PathSignatureOf(position uint32) uint32 {
-	if r.fewPaths != nil {
+	eachHasALine := len(r.lines) == len(r.ranked)+1
+	if r.fewPaths != nil || eachHasALine {
 		return position
 	}
 	return r.lineOf(position)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
@@ -99,14 +98,19 @@ func (s *shardView) newOutline() *outline {
 		o.readers[i].list = list
 	}
 	o.still = s.Stack.StillAround(s.view.ContentEpoch)
-	for run := range s.Stack {
-		s.outlineRun(o, run, s.shared)
+	s.outlinePublicBlocks(o)
+	for i, run := range s.Stack {
+		live := s.Sights.lives[i].LiveAt(run, s.view.ContentEpoch, &s.scratch)
+		s.outlinePaths(o, i, &live)
+		s.outlinePrivateBlocks(o, i, &live)
+		o.addObstacles(run, &live)
+		s.spend(run.Len() * costOfOutlining)
 	}
 	return o
 }
 
-// A run of mostOutlined events takes about 50 µs to outline, which a few dozen searches save again.
-const mostOutlined, costOfOutlining = 2048, 25
+// A run of mostOutlined events takes about 20 µs to outline, which a few dozen searches save again.
+const mostOutlined, costOfOutlining = 2048, 10
 
 // addPart takes a part's signatures if they are ok, and passes that on.
 func (o *outline) addPart(signatures segment.Signatures, ok bool) bool {
@@ -117,43 +121,70 @@ func (o *outline) addPart(signatures segment.Signatures, ok bool) bool {
 	return ok
 }
 
-// outlineRun adds the live locations of one of the runs of the shard, given the lists of the outline's readers.
-func (s *shardView) outlineRun(o *outline, index int, lists []uint32) {
-	run, paths := s.Stack[index], &o.parts[o.firstRun+index]
-	var lastBlob blob.ID
-	lastReaders := -1
-	for position, at := range s.Sights.lives[index].LiveAt(run, s.view.ContentEpoch) {
-		readers, _ := slices.BinarySearch(lists, at.Word().List())
-		o.readers[readers].add(at)
-		mask := o.mask(readers)
-		setBit(paths.in(mask), run.PathSignatureOf(position))
-		if readers != lastReaders || at.Blob() != lastBlob {
-			lastBlob, lastReaders = at.Blob(), readers
-			s.outlineBlob(o, mask, lastBlob)
-		}
+// seekReaders returns the index of a list's readers, which is no less than from.
+func (o *outline) seekReaders(from int, list uint32) int {
+	for o.readers[from].list != list {
+		from++
 	}
-	s.spend(run.Len() * costOfOutlining)
+	return from
 }
 
-// outlineBlob sets the bits of all of a blob's copies in a mask.
-func (s *shardView) outlineBlob(o *outline, mask []uint64, id blob.ID) {
-	for i, in := range s.Contents {
-		blocks := o.parts[i].in(mask)
-		for doc := range in.Copies(id) {
-			for block, end := in.Blocks(doc); block < end; block++ {
-				setBit(blocks, block)
+// outlinePublicBlocks marks what an anonymous caller's sights of the segments have.
+func (s *shardView) outlinePublicBlocks(o *outline) {
+	for i := range s.Contents {
+		in, blocks := &s.Sights.contents[i], o.parts[i].in(o.mask(0))
+		in.public.Mark(blocks)
+		for doc := range in.endings.At(s.view.ContentEpoch) {
+			in.segment.Extent(doc).Mark(blocks)
+		}
+	}
+}
+
+// outlinePrivateBlocks marks the text at the live private positions of one of the runs.
+func (s *shardView) outlinePrivateBlocks(o *outline, run int, live *segment.Subset) {
+	for i := range s.Contents {
+		private, readers := &s.Sights.contents[i].private[run], 0
+		for n, list := range private.lists {
+			readers = o.seekReaders(readers, list)
+			for _, doc := range private.docs[private.starts[n]:private.starts[n+1]] {
+				if live.Has(doc.Position) {
+					doc.Extent.Mark(o.parts[i].in(o.mask(readers)))
+				}
 			}
 		}
 	}
 }
 
-func setBit(words []uint64, n uint32) { words[n/64] |= 1 << (n % 64) }
+// outlinePaths marks the paths at the live positions of one of the runs.
+func (s *shardView) outlinePaths(o *outline, index int, live *segment.Subset) {
+	run, readers := s.Stack[index], 0
+	for list, positions := range run.ByReaders() {
+		readers = o.seekReaders(readers, list)
+		paths := o.parts[o.firstRun+index].in(o.mask(readers))
+		for _, position := range positions {
+			if live.Has(position) {
+				bit := run.PathSignatureOf(position)
+				paths[bit/64] |= 1 << (bit % 64)
+			}
+		}
+	}
+}
 
-func (r *outlinedReaders) add(at locations.Ref) {
-	r.hasOversized = r.hasOversized || at.Is(locations.IsOversized)
+// addObstacles notes who has a live location in a run that an answer tells of.
+func (o *outline) addObstacles(run *locations.Run, live *segment.Subset) {
+	readersAt := func(position uint32) *outlinedReaders {
+		return &o.readers[o.seekReaders(0, run.At(position).Word().List())]
+	}
+	for _, position := range run.With(locations.IsOversized, 0) {
+		if live.Has(position) {
+			readersAt(position).hasOversized = true
+		}
+	}
 	for _, list := range obstacleLists {
-		if at.Is(list.kind) {
-			r.obstacles |= list.obstacle
+		for _, position := range run.With(list.kind, 0) {
+			if live.Has(position) {
+				readersAt(position).obstacles |= list.obstacle
+			}
 		}
 	}
 }

@@ -47,6 +47,20 @@ func newSieveSignatures(words uint32) Signatures {
 // Words returns the length of a bitmap that has a bit for each signature.
 func (s *Signatures) Words() int { return int(s.width+7) / 8 }
 
+// Mark sets the bits of a doc's blocks in such a bitmap.
+func (e Extent) Mark(bitmap []uint64) {
+	for block := e.first; block < e.end; block = block&^63 + 64 {
+		bitmap[block/64] |= bitsBetween(block, e.end)
+	}
+}
+
+// Mark sets the bits of the blocks in sight in such a bitmap.
+func (v *Sight) Mark(bitmap []uint64) {
+	for i := range bitmap {
+		bitmap[i] |= v.blocks.word(uint32(i))
+	}
+}
+
 // start returns where a row begins.
 func (s *Signatures) start(row uint16) uint32 { return (uint32(row) & s.lastRow) * s.width }
 

@@ -38,6 +38,16 @@ func (s *Subset) Fork(sc *Scratch) Subset {
 	return Subset{pages: s.pages, origin: s.pages, size: s.size, scratch: sc}
 }
 
+// Complement returns the numbers below the limit that it lacks. It takes memory as Fork does.
+func (s *Subset) Complement(limit uint32, sc *Scratch) Subset {
+	others := s.Fork(sc)
+	others.AddRange(0, limit)
+	for n := s.Seek(0); n != End; n = s.Seek(n + 1) {
+		others.Remove(n)
+	}
+	return others
+}
+
 // ownPage returns a page that no other Subset has.
 func (s *Subset) ownPage(index uint32) *subsetPage {
 	if page := s.pages[index]; page != s.origin[index] {
