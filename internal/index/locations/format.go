@@ -112,8 +112,9 @@ func (t *tables) storedSections() []section {
 // pieces returns the file's bytes, without copying the tables.
 func (t *tables) pieces() [][]byte {
 	var padding [align]byte
-	pieces := [][]byte{[]byte(magic)}
-	for _, s := range t.storedSections() {
+	sections := t.storedSections()
+	pieces := append(make([][]byte, 0, 3*len(sections)+2), []byte(magic))
+	for _, s := range sections {
 		data := s.bytes()
 		pieces = append(pieces, binary.LittleEndian.AppendUint64(nil, uint64(len(data))), data, padding[:-len(data)&(align-1)])
 	}
