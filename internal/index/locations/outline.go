@@ -66,11 +66,20 @@ func (r *Run) PathSignatures(sc *segment.Scratch) (_ segment.Signatures, ok bool
 	return segment.Signatures{}, r.Positions() == 0
 }
 
-// PathSignatureOf returns which of the PathSignatures is a position's.
-func (r *Run) PathSignatureOf(position uint32) uint32 {
-	eachHasALine := len(r.lines) == len(r.ranked)+1
-	if r.fewPaths != nil || eachHasALine {
-		return position
+// MarkPaths takes a bitmap of the PathSignatures, and sets the bits of those of some positions that are live.
+func (r *Run) MarkPaths(positions List, live *segment.Subset, bitmap []uint64) {
+	eachHasItsOwn := r.fewPaths != nil || len(r.lines) == len(r.ranked)+1
+	// The positions before end share the path that was marked last.
+	var end uint32
+	for _, position := range positions {
+		if position < end || !live.Has(position) {
+			continue
+		}
+		line := position
+		if !eachHasItsOwn {
+			line = r.lineOf(position)
+			end = r.lines[line+1]
+		}
+		bitmap[line/64] |= 1 << (line % 64)
 	}
-	return r.lineOf(position)
 }

@@ -66,7 +66,7 @@ func (r *request) lookAtRuledOut() {
 // findOutlines returns those of the held shards. Each loop reads what the one before has asked the processor for.
 func (r *request) findOutlines() []*outline {
 	for _, s := range r.held {
-		prefetch.Value(s.Outlines.newest.Load())
+		prefetch.Value(s.Outlines.kept[0].Load())
 	}
 	outlines := r.outlineLists.Make(len(r.held))
 	for i, s := range r.held {

@@ -54,26 +54,27 @@ func (o *outline) isFor(epoch uint64) bool {
 
 // Outlines keeps those that searches have made of one set of parts. The zero Outlines is ready for use.
 type Outlines struct {
-	// Searches trail the log, so after each push they need an earlier one for a while.
-	newest, earlier atomic.Pointer[outline]
+	// kept has the last that were made, latest first. Searches trail the log, and the busier a process is, the more epochs they are spread over.
+	// With room for too few, they would take turns to make the same ones again.
+	kept [6]atomic.Pointer[outline]
+}
+
+func (all *Outlines) add(o *outline) {
+	for i := 0; i < len(all.kept) && o != nil; i++ {
+		o = all.kept[i].Swap(o)
+	}
 }
 
 // outline returns the shard's at the content epoch. The first request that needs it makes it.
 func (s *shardView) outline() *outline {
-	epoch, kept := s.view.ContentEpoch, s.Outlines
-	if o := kept.newest.Load(); o.isFor(epoch) {
-		return o
-	}
-	if o := kept.earlier.Load(); o.isFor(epoch) {
-		return o
+	for i := range s.Outlines.kept {
+		if o := s.Outlines.kept[i].Load(); o.isFor(s.view.ContentEpoch) {
+			return o
+		}
 	}
 	o := notTiny
 	s.guard(func() { o = s.newOutline() })
-	if o.still.IsOpen() {
-		kept.newest.Store(o)
-	} else {
-		kept.earlier.Store(o)
-	}
+	s.Outlines.add(o)
 	return o
 }
 
@@ -160,13 +161,7 @@ func (s *shardView) outlinePaths(o *outline, index int, live *segment.Subset) {
 	run, readers := s.Stack[index], 0
 	for list, positions := range run.ByReaders() {
 		readers = o.seekReaders(readers, list)
-		paths := o.parts[o.firstRun+index].in(o.mask(readers))
-		for _, position := range positions {
-			if live.Has(position) {
-				bit := run.PathSignatureOf(position)
-				paths[bit/64] |= 1 << (bit % 64)
-			}
-		}
+		run.MarkPaths(positions, live, o.parts[o.firstRun+index].in(o.mask(readers)))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +49,26 @@ func TestATinyShardIsRuledOutByJustWhatTheCallerReadsAtTheEpoch(t *testing.T) {
 			}
 			w.settle(w.shards[0])
 		}
+	}
+}
+
+// On a busy process, the searches under way began at many epochs.
+func TestSearchesAtSeveralEpochsShareATinyShardsOutlines(t *testing.T) {
+	t.Parallel()
+	w := tinyWorld(t)
+	var views []*wire.View
+	for i := range 5 {
+		w.push(1, map[string]string{"a.go": fmt.Sprintln("version", i)})
+		views = append(views, w.now("zyzzyva"))
+	}
+	work := func(at *wire.View) time.Duration { return cost.Total(w.search(all(at), scan.Run{}).Work) }
+	work(view("zyzzyva", views[0].ContentEpoch-1, w.epoch())) // This signs the paths, which is done only once.
+	var first []time.Duration
+	for _, at := range views {
+		first = append(first, work(at))
+	}
+	for i, at := range views {
+		require.Less(t, work(at), first[i], "at epoch %d", at.ContentEpoch)
 	}
 }
 
