@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/go-enry/go-enry/v2/data"
 
@@ -14,7 +12,7 @@ import (
 )
 
 // dialectsModule tells the page what lang: finds, so that a filter's number can be that of its results.
-var dialectsModule = sync.OnceValue(func() []byte {
+func dialectsModule() []byte {
 	var entries [][2]any
 	for _, language := range slices.Sorted(maps.Keys(data.IDByLanguage)) {
 		if found := linguist.WithDialects(language); len(found) > 1 {
@@ -23,11 +21,4 @@ var dialectsModule = sync.OnceValue(func() []byte {
 	}
 	list, _ := json.Marshal(entries) // Strings always encode.
 	return fmt.Appendf(nil, "export const dialects = new Map(%s);\n", list)
-})
-
-func serveDialects(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "text/javascript; charset=utf-8")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-cache")
-	_, _ = w.Write(dialectsModule()) // If the client has gone, there is no one to tell.
 }

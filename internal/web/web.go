@@ -5,18 +5,13 @@
 package web
 
 import (
-	"embed"
+	"bytes"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"sync"
+	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/gzhttp"
 )
-
-//go:embed index.html assets
-var files embed.FS
 
 // With Trusted Types required and no policy allowed, innerHTML and its kin always throw.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
@@ -27,18 +22,33 @@ func Handler() http.Handler {
 	mux := http.NewServeMux()
 	// These are the routes of assets/main.js.
 	for _, route := range []string{"/{$}", "/file", "/tree", "/repos", "/status", "/tokens", "/oauth/authorize", "/signin", "/signin/callback"} {
-		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
+		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html", askEachTime) })
 	}
 	// A browser asks for this when it shows plain text, such as a raw file.
-	mux.HandleFunc("GET /favicon.ico", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/logo.svg") })
+	mux.HandleFunc("GET /favicon.ico", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/logo.svg", askEachTime) })
 	mux.HandleFunc("GET /edit-query", serveEdit)
-	mux.HandleFunc("GET /assets/dialects.js", serveDialects)
-	mux.HandleFunc("GET /assets/{name...}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/"+r.PathValue("name")) })
+	mux.HandleFunc("GET /assets/{name...}", serveAsset)
+	mux.HandleFunc("GET /page/{version}/assets/{name...}", serveAsset)
 	return gzhttp.GzipHandler(mux)
 }
 
-func serve(w http.ResponseWriter, r *http.Request, name string) {
-	tag, ok := etags()[name]
+// The values of Cache-Control.
+const (
+	askEachTime = "no-cache"
+	keepForGood = "max-age=31536000, immutable"
+)
+
+// serveAsset lets a browser keep only what it asked for by this version. During an upgrade, another gateway may have given it another.
+func serveAsset(w http.ResponseWriter, r *http.Request) {
+	caching := askEachTime
+	if r.PathValue("version") == built().version {
+		caching = keepForGood
+	}
+	serve(w, r, "assets/"+r.PathValue("name"), caching)
+}
+
+func serve(w http.ResponseWriter, r *http.Request, name, caching string) {
+	content, ok := built().files[name]
 	if !ok {
 		http.NotFound(w, r)
 		return
@@ -48,20 +58,7 @@ func serve(w http.ResponseWriter, r *http.Request, name string) {
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Referrer-Policy", "same-origin")
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
-	// The browser asks each time, so an upgrade never mixes old modules with new.
-	h.Set("Cache-Control", "no-cache")
-	h.Set("ETag", tag)
-	http.ServeFileFS(w, r, files, name)
+	h.Set("Cache-Control", caching)
+	h.Set("ETag", fmt.Sprintf(`W/"%s"`, built().version)) // It is weak because of compression.
+	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 }
-
-// etags has a tag for each file, and none for a folder. They are weak because of compression.
-var etags = sync.OnceValue(func() map[string]string {
-	tags := map[string]string{}
-	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
-		if content, err := files.ReadFile(name); err == nil {
-			tags[name] = fmt.Sprintf(`W/"%x"`, xxhash.Sum64(content))
-		}
-		return nil
-	})
-	return tags
-})

@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,17 @@ func TestFilesHaveTheirTypeAndThePolicy(t *testing.T) {
 		require.Contains(t, w.Header().Get("Content-Type"), contentType, path)
 		require.Equal(t, policy, w.Header().Get("Content-Security-Policy"), path)
 		require.Equal(t, http.StatusNotModified, get(path, w.Header().Get("ETag")).Code, path)
+	}
+}
+
+func TestOnlyFilesOfThisVersionMayBeKept(t *testing.T) {
+	index := get("/", "")
+	require.Equal(t, askEachTime, index.Header().Get("Cache-Control"))
+	script := regexp.MustCompile(`src="(\S+/main.js)"`).FindStringSubmatch(index.Body.String())[1]
+	for path, caching := range map[string]string{script: keepForGood, "/page/another/assets/main.js": askEachTime, "/assets/main.js": askEachTime} {
+		w := get(path, "")
+		require.Equal(t, http.StatusOK, w.Code, path)
+		require.Equal(t, caching, w.Header().Get("Cache-Control"), path)
 	}
 }
 
