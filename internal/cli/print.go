@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -145,6 +146,18 @@ func fileName(at api.Location) string {
 		separator = "//"
 	}
 	return at.Repo + separator + api.DecodePath(at.Path, at.PathBase64)
+}
+
+// splitFileName undoes fileName.
+func splitFileName(name string) (repo, path string, err error) {
+	if repo, path, ok := strings.Cut(name, "//"); ok && path != "" {
+		return repo, path, nil
+	}
+	parts := strings.SplitN(name, "/", 3)
+	if len(parts) < 3 || slices.Contains(parts, "") {
+		return "", "", api.Errorf(api.CodeInvalidRequest, "Write it as 'spur search' prints it: OWNER/NAME/PATH.", "%.200q doesn't name a file of a repository", name)
+	}
+	return parts[0] + "/" + parts[1], parts[2], nil
 }
 
 func (p *printer) rows(name string, result api.Result) {

@@ -81,6 +81,7 @@ func searchCommand() *cobra.Command {
 
   word  "two words"  /regex/       a literal or a Go regex, in the content or the path
   a b   a OR b   NOT a   ( )       combined on whole files
+  symbol:Name   uses:Name          where a name is defined, and where code uses it
   repo:owner/name  org:owner  lang:go  path:*.go  content:word  -is:vendored  case:yes
   ref:v1.2  ref:release/*          branches and tags, in place of default branches
 

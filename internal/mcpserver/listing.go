@@ -49,9 +49,13 @@ func (l listing) text(room int) string {
 func names(result api.Result) string {
 	var out strings.Builder
 	for _, at := range result.Locations {
-		fmt.Fprintf(&out, "repo=%s path=%q\n", at.Repo, api.DecodePath(at.Path, at.PathBase64))
+		out.WriteString(nameOf(at))
 	}
 	return out.String()
+}
+
+func nameOf(at api.Location) string {
+	return fmt.Sprintf("repo=%s path=%q\n", at.Repo, api.DecodePath(at.Path, at.PathBase64))
 }
 
 func (l listing) summary(shortened, cut bool) string {

@@ -18,6 +18,7 @@ const searchDescription = `Search code with GitHub's code search syntax. Files c
 word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or the path; matched line by line; case is ignored
 a b   a OR b   NOT a   ( )   combined on whole files
 symbol:Name  symbol:/regex/   where a function, type, class or constant is defined; symbol:Type.name for a member
+uses:Name   where code uses that exact name, as its callers do: not in comments, strings or its definitions
 repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
 ref:v1.2  ref:release/*  ref:*   indexed branches and tags; without it, only default branches are searched
 

@@ -1,5 +1,5 @@
 // Package present holds what the command line and the MCP server both make of an answer:
-// what it leaves out, and the results of a sure suggestion. Each has its own words for them.
+// what it leaves out, the results of a sure suggestion, and the lines of a definition. Each has its own words for them.
 package present
 
 import (
