@@ -157,6 +157,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
 | [web-page](web-page.md) | How the page shows others' code with no build step |
+| [following-in-clients](following-in-clients.md) | How the page, MCP and the CLI follow a name, and how a large file opens quickly |
 | [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
 | [one-principal](one-principal.md) | Why a gateway resolves a caller once, and remembers only whose a token is |
 | [signing-in](signing-in.md) | How a sign-in at a provider needs nothing stored on a gateway, and why there is a roster |

@@ -66,6 +66,7 @@ declare namespace API {
     results: Result[];
     suggestion_sure?: boolean;
     suggestion_fallback?: string;
+    commits: Record<string, string>;
     web_urls?: Record<string, string>;
     cursor: string;
     snapshot: string;
@@ -154,6 +155,25 @@ declare namespace API {
     commit: string;
     entries: { name: string; name_base64?: string; type: "file" | "folder" }[];
     truncated: boolean;
+  }
+
+  interface Symbol {
+    name: string;
+    kind: string;
+    parent: string;
+    line: number;
+    end_line: number;
+  }
+
+  interface Outline {
+    symbols: Symbol[];
+  }
+
+  interface DefinitionList extends Coverage {
+    name: string;
+    definitions: (Location & { line: number; text: string })[];
+    sure: boolean;
+    snapshot: string;
   }
 
   interface Status {

@@ -48,6 +48,7 @@ type tab struct {
 	t    *testing.T
 	ctx  context.Context
 	site string
+	quit func()
 	// downloads is set by allowDownloads.
 	downloads string
 }
@@ -75,8 +76,8 @@ func newTab(t *testing.T, site string, more ...chromedp.ExecAllocatorOption) *ta
 			}
 		}
 	})
-	t.Cleanup(func() { stop(); stopAllocator(); reader.Wait() })
-	b := &tab{t: t, ctx: ctx, site: site}
+	b := &tab{t: t, ctx: ctx, site: site, quit: sync.OnceFunc(func() { stop(); stopAllocator(); reader.Wait() })}
+	t.Cleanup(b.quit)
 	b.do(chromedp.EmulateViewport(1280, 800))
 	return b
 }
@@ -231,9 +232,10 @@ func (b *tab) screenshot(name string) {
 // sibling opens another tab of the same browser.
 func (b *tab) sibling() *tab {
 	ctx, stop := chromedp.NewContext(b.ctx)
-	b.t.Cleanup(stop)
+	quit := sync.OnceFunc(stop)
+	b.t.Cleanup(quit)
 	require.NoError(b.t, chromedp.Do(ctx))
-	return &tab{t: b.t, ctx: ctx, site: b.site}
+	return &tab{t: b.t, ctx: ctx, site: b.site, quit: quit}
 }
 
 // allowDownloads has the browser save files in b.downloads.

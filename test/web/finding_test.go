@@ -76,6 +76,7 @@ func findsAFile(b *tab, _ *harness.Cluster) {
 		"deep route":    {"a/very/deep/folder/route.go"},
 		"./router.go":   {"router.go"},
 		"/route/":       {"route/notes.txt"},
+		"pay/*.java":    {"pay/ReverseProxy.java"},
 		"rvprx":         {"pay/ReverseProxy.java"},
 		"twoinit":       {"two/__init__.py"},
 		`(1)+<img "doc`: {"odd (1)+" + markup},

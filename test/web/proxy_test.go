@@ -27,6 +27,7 @@ func (b *tab) throughProxy(modify func(*http.Response) error) {
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	front := httptest.NewServer(proxy)
 	b.t.Cleanup(func() {
+		b.quit() // An icon that is still on its way would fail to load, which fails the test.
 		front.CloseClientConnections()
 		front.Close()
 	})

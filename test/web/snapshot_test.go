@@ -33,9 +33,12 @@ func series(first, last int, path, content string) (files []contract.File) {
 }
 
 // expireSnapshots has every snapshot that the page names from now on refused. An epoch that the log hasn't reached gets the same refusal as an old one.
-func (b *tab) expireSnapshots() {
+func (b *tab) expireSnapshots() { b.expireSnapshotsLike(`\w+-\d+`) }
+
+// expireSnapshotsLike does that for those that match a regex.
+func (b *tab) expireSnapshotsLike(pattern string) {
 	b.eval(`window.fetch = new Proxy(fetch, { apply(target, self, [url, options]) {
-		const expire = (text) => text?.replace(/(snapshot(?:=|":")\w+-)\d+/, (_, start) => start + "99999999");
+		const expire = (text) => text?.replace(/(snapshot(?:=|":")(?=` + pattern + `\b)\w+-)\d+/, (_, start) => start + "99999999");
 		return target(expire(url), { ...options, body: expire(options.body) });
 	} })`)
 }

@@ -2,28 +2,27 @@
 import { apiURL, atOrAfter, call, Refusal } from "./api.js";
 import { count, h, hostLink } from "./dom.js";
 import { fileFinder } from "./finder.js";
+import { listFolder } from "./folders.js";
 import { chosen, fileLines } from "./lines.js";
-import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
+import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, treeURL } from "./links.js";
 import { notice, refusalNotice } from "./notices.js";
 import { refPicker } from "./picker.js";
 import { measureBars } from "./position.js";
 import { qualifier } from "./query.js";
+import { fileReader } from "./reader.js";
 import { parentOf, scopeOf, shortRef, splitName } from "./refs.js";
+import { sourceQuery } from "./source.js";
 
 /** @typedef {import("./links.js").Place} Place */
 
-const apiQuery = (/** @type {Place} */ place) => placeQuery({ ...place, commit: "", blob: "" });
-
 /**
- * Reads a place at its snapshot, or as it is now if that has expired.
- * @param {string} endpoint
+ * Reads a file at its snapshot, or as it is now if that has expired.
  * @param {Place} place
  * @param {AbortSignal} signal
- * @returns {Promise<{headers: Headers, body: string, snapshot?: string}>}
  */
-async function read(endpoint, place, signal) {
-  const { answer, expired } = await atOrAfter(place.snapshot ?? "", (snapshot) => call(`${endpoint}?${apiQuery({ ...place, snapshot })}`, { signal }));
-  return { ...answer, snapshot: expired ? "" : place.snapshot };
+async function readFile({ repo, bytes, snapshot = "" }, signal) {
+  const { answer } = await atOrAfter(snapshot, (at) => call(`file?${placeQuery({ repo, bytes, snapshot: at })}`, { signal }));
+  return answer;
 }
 
 const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) ? commit.slice(0, 8) : commit);
@@ -41,15 +40,16 @@ function titleOf({ repo }, path = "") {
  * The ref, the breadcrumbs and the commit. The bar stays in sight, and so does a notice in it.
  * @param {Place} place
  * @param {(place: Place) => string} urlOf that of this kind of view
- * @param {(HTMLElement | undefined)[]} controls
+ * @param {{controls?: HTMLElement[], onHost?: HTMLElement}} own what this kind of view adds
  * @param {(HTMLElement | false)[]} warnings
  */
-function heading(place, urlOf, controls = [], ...warnings) {
+function heading(place, urlOf, { controls = [], onHost } = {}, ...warnings) {
   const parts = place.bytes ? place.bytes.split("/") : [];
   const crumbs = [parentOf(place.repo), ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
   const commit = !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit));
-  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), refPicker(place, urlOf), fileFinder(place), ...controls, commit, ...warnings);
+  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs),
+    h("div", { class: "controls" }, refPicker(place, urlOf), fileFinder(place), ...controls), onHost, commit, ...warnings);
 }
 
 /**
@@ -67,30 +67,25 @@ function newerNotice(asked, place, ...consequence) {
 export async function treeView({ params, signal }) {
   const asked = parsePlace(params);
   const title = titleOf(asked, `/${readable(asked.bytes)}`);
-  const answer = await read("tree", asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  const answer = await listFolder(asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
   // Another ref may have the folder, so the way to those stays.
   if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(asked, treeURL), refusalNotice(answer.error)), failed: true };
-  const { body, snapshot } = answer;
-  /** @type {API.Tree} */
-  const tree = JSON.parse(body);
-  const place = { ...asked, snapshot, commit: tree.commit };
-  const rows = tree.entries.toSorted((a, b) => b.type.localeCompare(a.type)).map(({ name, name_base64, type }) => {
-    const child = { ...place, bytes: (place.bytes && `${place.bytes}/`) + toBytes(name, name_base64) };
-    return h("li", {}, h("a", { class: `stop ${type}`, href: type === "folder" ? treeURL(child) : fileURL(child) }, name));
-  });
+  const { place, entries, truncated } = answer;
+  const rows = entries.map(({ name, type, place: child }) =>
+    h("li", {}, h("a", { class: `stop ${type}`, href: type === "folder" ? treeURL(child) : fileURL(child) }, name)));
   const everything = [scopeOf(place.repo), place.bytes && qualifier("path", `${readable(place.bytes)}/`)].join(" ").trim();
-  const content = h("div", { class: "browse" }, heading(place, treeURL, [], newerNotice(asked, place, ".")),
-    tree.truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
+  const content = h("div", { class: "browse" }, heading(place, treeURL, {}, newerNotice(asked, place, ".")),
+    truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
     rows.length > 0 ? h("ul", { class: "card tree" }, ...rows) : h("p", { class: "empty" }, "There are no files here."));
   return { title, content, repo: place.repo };
 }
 
 /** @type {import("./main.js").View} */
-export async function fileView({ params, signal, position }) {
+export async function fileView({ params, signal, snapshot: returnedTo }) {
   const asked = parsePlace(params);
   const name = readable(asked.bytes).replace(/^.*\//s, "");
   const title = `${name} · ${titleOf(asked)}`;
-  const answer = await read("file", asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  const answer = await readFile({ ...asked, snapshot: returnedTo ?? asked.snapshot }, signal).catch((/** @type {unknown} */ error) => ({ error }));
   // The refusal of a file that can't be shown, such as a binary one, still says where it is.
   const headers = "error" in answer ? answer.error instanceof Refusal && answer.error.headers : answer.headers;
   const header = (/** @type {string} */ key) => (headers && headers.get(key)) || "";
@@ -98,23 +93,26 @@ export async function fileView({ params, signal, position }) {
   const snapshot = header("Spur-Snapshot") || asked.snapshot;
   const place = { ...asked, snapshot, commit: decodeURIComponent(header("Spur-Commit")), blob: shortBlob(header("Spur-Blob")) };
   const onHost = hostLink(hostURL(pattern, place, 0));
-  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, fileURL, [onHost]), refusalNotice(answer.error)), failed: true };
+  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, fileURL, { onHost }), refusalNotice(answer.error)), failed: true };
   if (answer.body === "") {
     const nothing = notice("info", "This is an empty file or a symbolic link", "Spur finds a link by its path, and doesn't keep what it points to.");
-    return { title, repo: place.repo, content: h("div", { class: "browse" }, heading(place, fileURL, [onHost], newerNotice(asked, place, ".")), nothing) };
+    return { title, repo: place.repo, content: h("div", { class: "browse" }, heading(place, fileURL, { onHost }, newerNotice(asked, place, ".")), nothing) };
   }
 
   const lines = answer.body.split("\n");
   if (lines.at(-1) === "") lines.pop();
-  // Once the snapshot has expired, the blob id lets only the same text through.
-  const rawURL = apiURL(`file?${placeQuery({ ...place, commit: "", blob: header("Spur-Blob") })}&or_latest=true`);
+  const source = { ...place, blob: header("Spur-Blob") };
+  const rawURL = apiURL(`file?${sourceQuery(source)}`);
   const { from, to } = chosen();
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));
   const warning = newerNotice(asked, place, from ? `. What was ${linkedLines} may have moved, so nothing is marked. ` : ", so the file may differ. ", asLinked && "See it as it was on ", asLinked);
-  const { element, chooser, pastTheEnd, followHash } = fileLines(lines, {
-    extension: name.replace(/^.*\./s, ""), rawURL, outdated: !!warning, firstLine: position?.line,
-    onMark: (choice) => onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to)),
+  const shownLines = fileLines(lines, {
+    extension: name.replace(/^.*\./s, ""), rawURL, outdated: !!warning,
+    onMark: (choice) => {
+      onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to));
+      reader.markLine(choice.from);
+    },
     // Lines that are chosen here are of this commit, and the address must say so for whoever gets it.
     onChoice: () => {
       renameView(fileURL(place) + location.hash);
@@ -122,9 +120,15 @@ export async function fileView({ params, signal, position }) {
       measureBars();
     },
   });
-  const content = h("div", { class: "browse" }, heading(place, fileURL, [chooser, onHost], warning, pastTheEnd),
-    h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
-      header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
-      h("a", { href: rawURL, target: "_blank" }, "Raw")), element));
-  return { title, repo: place.repo, content, followHash };
+  const reader = fileReader(source, shownLines, signal);
+  const card = h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
+    header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
+    h("a", { href: rawURL, target: "_blank" }, "Raw")), shownLines.element);
+  const bar = heading(place, fileURL, { controls: [...reader.toggles, shownLines.chooser], onHost }, warning, shownLines.pastTheEnd);
+  /** @type {import("./main.js").Page["followHash"]} */
+  const followHash = (position) => {
+    shownLines.followHash(position?.line);
+    reader.restore(position);
+  };
+  return { title, repo: place.repo, snapshot, followHash, followed: reader.followed, content: h("div", { class: "browse" }, bar, h("div", { class: "reader" }, card, ...reader.parts)) };
 }

@@ -25,8 +25,18 @@ const grammarNames = new Map(Object.entries({
   gradle: "groovy", mk: "makefile", patch: "diff", asm: "nasm", bzl: "python",
 }));
 
-// Loaded apart from the page, so that a search never waits for it.
-const prism = import("./prism/prism.js").then((module) => module.default);
+/**
+ * It is loaded apart from the page, so that a search never waits for it. Code that is shown before then is drawn again.
+ * @type {typeof import("./prism/prism.js").default | undefined}
+ */
+let Prism;
+const prismLoaded = import("./prism/prism.js").then((module) => (Prism = module.default));
+
+/**
+ * Says that the text in an element has new nodes, so a range in the old ones must be made anew.
+ * @param {Element} element
+ */
+export const announceDrawn = (element) => element.dispatchEvent(new Event("spur:drawn", { bubbles: true }));
 
 /**
  * Rows of numbered code. Each run of consecutive lines is coloured as one text.
@@ -40,29 +50,70 @@ export function codeBlock(rows, language, linkTo) {
   const runs = [];
   rows.forEach((row, i) => (row.number - 1 === rows[i - 1]?.number ? runs[runs.length - 1].push(row) : runs.push([row])));
   for (const run of runs) {
-    const cells = run.map((row) => h("code", { class: [row.cut && "cut", row.truncated && "truncated"].filter(Boolean).join(" ") }, ...paint([{ text: row.text, style: "" }], row)));
+    const cells = run.map((row) => h("code", { class: [row.cut && "cut", row.truncated && "truncated"].filter(Boolean).join(" ") }));
     const lines = run.map((row, i) => {
       const number = h("a", { class: "number", href: linkTo(row.number), tabindex: "-1" }, String(row.number));
       return h("div", { class: row.ranges ? "line hit" : "line", "data-line": String(row.number) }, number, cells[i]);
     });
-    block.append(h("div", { class: "run" }, ...lines));
-    colour(run, language).then((pieces) => pieces?.forEach((line, i) => fill(cells[i], ...paint(line, run[i]))));
+    block.append(h("div", { class: "run" }, ...chunksOf(lines)));
+    const draw = () => colour(run, language).forEach((pieces, i) => fill(cells[i], ...paint(pieces, run[i])));
+    draw();
+    if (!Prism) prismLoaded.then(draw).then(() => announceDrawn(block));
   }
   return block;
+}
+
+// A chunk is taller than a window, and still quick to lay out.
+const chunkLines = 100;
+
+/**
+ * Groups lines, so that the browser can skip the layout of a file's far parts. Until it has seen a chunk, it takes none of its lines to wrap.
+ * @param {HTMLElement[]} lines
+ */
+function chunksOf(lines) {
+  return [...Map.groupBy(lines, (_, i) => Math.floor(i / chunkLines)).values()].map((some) => {
+    const chunk = h("div", { class: "chunk" }, ...some);
+    chunk.style.containIntrinsicHeight = `auto ${some.length}lh`;
+    return chunk;
+  });
+}
+
+/**
+ * Gives the lines around one their true heights. Call it before scrolling there, or the line would move once it is in sight.
+ * @param {Element | null | undefined} line
+ */
+export function layOutAround(line) {
+  const chunk = line?.closest(".chunk");
+  for (const near of [chunk?.previousElementSibling, chunk, chunk?.nextElementSibling]) near?.classList.add("laid-out");
+}
+
+// This much of a line before its match fits a narrow pane, with the match still in sight.
+const excerptLead = 40;
+
+/**
+ * A matching line for a narrow pane, without its indentation.
+ * @param {API.Line} line
+ */
+export function excerpt(line) {
+  const [lead, ...rest] = paint([{ text: line.text, style: "" }], line);
+  if (typeof lead !== "string") return h("code", {}, lead, ...rest);
+  const characters = [...lead.trimStart()];
+  const isLong = rest.length > 0 && characters.length > excerptLead;
+  return h("code", {}, isLong ? `…${characters.slice(-excerptLead).join("")}` : lead.trimStart(), ...rest);
 }
 
 /**
  * @param {Row[]} run
  * @param {string} language
- * @returns {Promise<Piece[][] | undefined>} the pieces of each line
+ * @returns {Piece[][]} the pieces of each line
  */
-async function colour(run, language) {
-  const Prism = await prism;
+function colour(run, language) {
   const name = language.toLowerCase();
-  const grammar = Prism.languages[grammarNames.get(name) ?? name];
+  const grammar = Prism?.languages[grammarNames.get(name) ?? name];
   const isLong = (/** @type {Row} */ row) => row.text.length > maxColouredLine;
   const text = run.map((row) => (isLong(row) ? "" : row.text)).join("\n");
-  if (typeof grammar !== "object" || text.length > maxColouredText) return undefined;
+  const plain = (/** @type {Row} */ row) => [{ text: row.text, style: "" }];
+  if (!Prism || typeof grammar !== "object" || text.length > maxColouredText) return run.map(plain);
 
   // A run that starts inside a block comment would otherwise be coloured as code.
   const opening = /^\s*\*(\s|\/|$)/.test(text) && !["markdown", "md"].includes(name) ? "/*\n" : "";
@@ -75,7 +126,7 @@ async function colour(run, language) {
     else stream.split("\n").forEach((part, i) => (i > 0 ? lines.push([{ text: part, style }]) : lines[lines.length - 1].push({ text: part, style })));
   };
   walk(Prism.tokenize(opening + text, grammar), "");
-  return lines.slice(opening ? 1 : 0).map((pieces, i) => (isLong(run[i]) ? [{ text: run[i].text, style: "" }] : pieces));
+  return lines.slice(opening ? 1 : 0).map((pieces, i) => (isLong(run[i]) ? plain(run[i]) : pieces));
 }
 
 /**

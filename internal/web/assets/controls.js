@@ -69,6 +69,20 @@ export function startControls() {
   startTheme();
 }
 
+/** @type {Map<string, () => unknown>} */
+const viewKeys = new Map();
+
+/**
+ * Adds keys for as long as a view is shown.
+ * @param {Record<string, () => unknown>} actions
+ * @param {AbortSignal} signal ends with the view
+ */
+export function addKeys(actions, signal) {
+  signal.throwIfAborted();
+  for (const [key, action] of Object.entries(actions)) viewKeys.set(key, action);
+  signal.addEventListener("abort", () => viewKeys.clear());
+}
+
 /** @param {KeyboardEvent} event */
 function onKey(event) {
   if (event.ctrlKey || event.metaKey || event.altKey || event.isComposing) return;
@@ -84,6 +98,7 @@ function onKey(event) {
   else if (event.key === "l") select(document.querySelector("#lines"));
   else if (event.key === "t") document.getElementById("finder")?.showPopover();
   else if (event.key === "w") document.getElementById("refs")?.showPopover();
+  else if (viewKeys.has(event.key) && !document.querySelector(":popover-open")) viewKeys.get(event.key)?.();
   else return;
   event.preventDefault();
 }

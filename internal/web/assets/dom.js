@@ -19,6 +19,12 @@ export function h(tag, attributes, ...children) {
 const reordering = /[\u202A-\u202E\u2066-\u2069]/g;
 
 /**
+ * A text as the page shows it.
+ * @param {string} text
+ */
+export const asShown = (text) => text.replace(reordering, (c) => `‹U+${c.charCodeAt(0).toString(16).toUpperCase()}›`);
+
+/**
  * Replaces an element's children.
  * @param {Element} element
  * @param {Child[]} children
@@ -26,7 +32,7 @@ const reordering = /[\u202A-\u202E\u2066-\u2069]/g;
 export function fill(element, ...children) {
   element.replaceChildren();
   for (const child of children) {
-    if (typeof child === "string") element.append(child.replace(reordering, (c) => `‹U+${c.charCodeAt(0).toString(16).toUpperCase()}›`));
+    if (typeof child === "string") element.append(asShown(child));
     else if (child) element.append(child);
   }
 }

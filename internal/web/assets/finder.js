@@ -24,7 +24,7 @@ export function fileFinder(place) {
   const begin = latestOnly();
   const update = async () => {
     const signal = begin();
-    const [, typed = "", line] = /^\s*(?:\.\/)?(.*?)(?::(\d+)(?::\d+)?)?:?\s*$/s.exec(input.value) ?? [];
+    const { typed, line } = parse(input.value);
     /** @type {(links: HTMLElement[], ...notes: import("./dom.js").Child[]) => void} */
     const show = (links, ...notes) => {
       if (signal.aborted) return;
@@ -48,6 +48,15 @@ export function fileFinder(place) {
   const { panel, input, list, note } = menu("finder", "Find a file", { opened: update, typed: update });
   const opener = h("button", { type: "button", class: "tool find", popovertarget: "finder", "aria-label": "Find a file", title: "Find a file (t)" }, h("span", {}, "Find a file"));
   return h("div", {}, opener, panel);
+}
+
+/**
+ * Takes a path as a compiler or a shell writes it: ./cmd/main.go:12:5, or cmd/*.go.
+ * @param {string} text
+ */
+function parse(text) {
+  const [, path = "", line] = /^(?:\.\/)?(.*?)(?::(\d+)(?::\d+)?)?:?$/s.exec(text.trim()) ?? [];
+  return { typed: path.replaceAll("*", " ").trim(), line };
 }
 
 /**

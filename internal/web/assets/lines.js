@@ -1,6 +1,7 @@
 // The lines of a file, and choosing some of them. The choice is the URL's fragment.
-import { codeBlock } from "./code.js";
+import { announceDrawn, codeBlock, layOutAround } from "./code.js";
 import { count, fill, h } from "./dom.js";
+import { navigate } from "./links.js";
 import { notice } from "./notices.js";
 
 // A file may hold 100 MiB, which no browser lays out. These bound what is shown at once.
@@ -40,7 +41,6 @@ const typedRange = String.raw`\s*${typedNumber}(?:(?:\s*(?:[\-–:]|\.\.|to)\s*|
  * @property {string} extension
  * @property {string} rawURL
  * @property {boolean} outdated the URL's lines are those of another version, so they aren't marked
- * @property {number} [firstLine] must be among those shown at first, since the reader was there
  * @property {(choice: Choice) => void} onMark is told which lines are marked
  * @property {() => void} onChoice is told that the reader has chosen lines
  */
@@ -49,7 +49,7 @@ const typedRange = String.raw`\s*${typedNumber}(?:(?:\s*(?:[\-–:]|\.\.|to)\s*|
  * @param {string[]} lines
  * @param {FileOptions} options
  */
-export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMark, onChoice }) {
+export function fileLines(lines, { extension, rawURL, outdated, onMark, onChoice }) {
   const element = h("div", {});
   const input = h("input", { id: "lines", placeholder: "10-20", pattern: typedRange, title: "A line, or a range such as 10-20", required: "", autocomplete: "off", enterkeyhint: "go" });
   const chooser = h("form", { class: "chooser" }, h("label", { for: "lines" }, "Lines"), input);
@@ -82,17 +82,25 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
   // The line that the reader has just tapped. One that a link chose starts no range.
   let tapped = 0;
   let shown = "";
-  const followHash = () => {
+  /** @type {FileRow[]} */
+  let rows = [];
+  /** @param {number} [firstLine] must be among those shown, since the reader was there */
+  const followHash = (firstLine) => {
     const choice = marked();
     const wanted = pagedTo() ? { from: pagedTo(), to: pagedTo() } : chosen();
     const [start, end] = windowOf(firstLine ? including(wanted, firstLine) : wanted, lines.length);
-    firstLine = undefined;
     tapped = 0;
     const key = JSON.stringify([start, end, choice.bytes && choice, choice.to > end && choice.to]);
-    if (key !== shown) fill(element, ...page(lines, start, end, choice, { extension, rawURL }));
+    if (key !== shown) {
+      rows = lines.slice(start, end).map((text, i) => rowOf(start + i + 1, text, choice));
+      fill(element, ...page(rows, lines.length, choice, { extension, rawURL }));
+      announceDrawn(element);
+    }
     shown = key;
     highlight();
-    (element.querySelector(".selected mark") ?? element.querySelector(`[data-line="${wanted.from}"] .number`))?.scrollIntoView({ block: "center" });
+    const target = element.querySelector(".selected mark") ?? element.querySelector(`[data-line="${wanted.from}"] .number`);
+    layOutAround(target);
+    target?.scrollIntoView({ block: "center" });
   };
 
   input.addEventListener("input", () => input.setCustomValidity(""));
@@ -121,8 +129,33 @@ export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMar
     tapped = start ? 0 : line;
     highlight();
   });
-  return { element, chooser, pastTheEnd, followHash };
+
+  /**
+   * Goes to other lines, in a new entry of the history.
+   * @param {string} fragment
+   */
+  const jumpTo = (fragment) => {
+    outdated = false;
+    navigate(fragment);
+    onChoice();
+  };
+
+  const cells = element.getElementsByTagName("code");
+  /** @type {(line: number) => import("./words.js").ShownLine | undefined} */
+  const shownLine = (line) => {
+    const index = line - rows[0]?.number;
+    const row = rows[index];
+    return row && { line, text: row.part?.text ?? row.text, start: row.part?.start ?? 0, cell: cells[index] };
+  };
+  return { element, chooser, pastTheEnd, followHash, jumpTo, shownLine, markedLine: () => marked().from };
 }
+
+/** @typedef {ReturnType<typeof fileLines>} FileLines */
+
+/**
+ * If the line is shortened, `part` is the text that is left of it, and the byte at which that starts.
+ * @typedef {import("./code.js").Row & {part?: {text: string, start: number}}} FileRow
+ */
 
 /**
  * Widens a range to hold a line. If both can't be shown at once, the line wins.
@@ -147,21 +180,21 @@ function windowOf({ from, to }, total) {
 }
 
 /**
- * @param {string[]} lines
- * @param {number} start
- * @param {number} end
+ * @param {FileRow[]} rows
+ * @param {number} total how many lines the file has
  * @param {Choice} choice
  * @param {{extension: string, rawURL: string}} file
  */
-function page(lines, start, end, choice, { extension, rawURL }) {
-  const rows = lines.slice(start, end).map((text, i) => rowOf(start + i + 1, text, choice));
+function page(rows, total, choice, { extension, rawURL }) {
+  const start = rows[0].number - 1;
+  const end = start + rows.length;
   const later = choice.to > end ? h("a", { class: "more", href: `#L${end + 1}-L${choice.to}` }, "The rest of the chosen lines")
     : h("a", { class: "more", href: `#at${end + 1}` }, "Later lines");
   return [
-    rows.some((row) => row.shortened) && h("p", { class: "more" }, "Very long lines are shortened. ", h("a", { href: rawURL, target: "_blank" }, "Open the raw file"), " for all of them."),
+    rows.some((row) => row.part) && h("p", { class: "more" }, "Very long lines are shortened. ", h("a", { href: rawURL, target: "_blank" }, "Open the raw file"), " for all of them."),
     start > 0 && h("a", { class: "more", href: `#at${start}` }, "Earlier lines"),
     codeBlock(rows, extension, (line) => `#L${line}`),
-    end < lines.length && later,
+    end < total && later,
   ];
 }
 
@@ -170,7 +203,7 @@ function page(lines, start, end, choice, { extension, rawURL }) {
  * @param {number} number
  * @param {string} text
  * @param {Choice} choice
- * @returns {import("./code.js").Row & {shortened?: boolean}}
+ * @returns {FileRow}
  */
 function rowOf(number, text, choice) {
   const match = number === choice.from ? choice.bytes : undefined;
@@ -188,6 +221,6 @@ function rowOf(number, text, choice) {
     text: end < bytes.length ? `${part} … (${count(bytes.length - end, "more byte")})` : part,
     ranges: match && match[0] < end ? [[match[0] - start, Math.min(match[1], end) - start]] : undefined,
     cut: start > 0,
-    shortened: start > 0 || end < bytes.length,
+    part: start > 0 || end < bytes.length ? { text: part, start } : undefined,
   };
 }

@@ -115,12 +115,18 @@ export function renameView(url) {
 }
 
 /**
- * Goes to one of the page's URLs, without loading the page again.
+ * Goes to one of the page's URLs, or to a fragment of this one, without loading the page again.
  * @param {string} url
  */
 export function navigate(url) {
   dispatchEvent(new CustomEvent("spur:navigate", { detail: url }));
 }
+
+/**
+ * With a modifier key, a click on a link is the browser's to handle.
+ * @param {MouseEvent} event
+ */
+export const isPlainClick = ({ ctrlKey, metaKey, shiftKey, altKey }) => !(ctrlKey || metaKey || shiftKey || altKey);
 
 /** Loads the current view again, at the reader's position. */
 export function retryView() {

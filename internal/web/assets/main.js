@@ -5,6 +5,7 @@ import { consentView } from "./consent.js";
 import { queryBox, scopeTo, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
 import { cancelExports, leaveExports } from "./export.js";
+import { isPlainClick } from "./links.js";
 import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { reposView } from "./repos.js";
@@ -23,7 +24,8 @@ import { tokensView } from "./tokens.js";
  * @property {string} [repo] the one in view, for the search box
  * @property {() => void} [shown] called once the content is shown
  * @property {HTMLElement} [focus]
- * @property {() => void} [followHash] called once the content is shown, and when the URL's fragment changes
+ * @property {(position?: Position) => void} [followHash] called once the content is shown, and when the URL's fragment changes, with the position that will be restored
+ * @property {() => Position["followed"]} [followed] the view's own part of the position
  * @property {string} [snapshot] that of the content, to which Back returns
  * @property {boolean} [failed] it stands in for the view, whose position stays saved
  */
@@ -72,14 +74,23 @@ async function render(returning) {
   if (signal.aborted) return;
   display(page);
   scrollTo(0, 0);
-  page.followHash?.();
-  if (position && !page.failed) restorePosition(position);
+  returnTo(page, position);
   page.shown?.();
+}
+
+/**
+ * Shows the URL's fragment, or the reader's position if they have been there before.
+ * @param {Page} page
+ * @param {Position | undefined} position
+ */
+function returnTo(page, position) {
+  page.followHash?.(position);
+  if (position && !page.failed) restorePosition(position);
 }
 
 function savePosition() {
   if (shown?.url !== currentURL() || shown.page.failed || byId("view").ariaBusy) return;
-  history.replaceState({ ...history.state, position: currentPosition() }, "");
+  history.replaceState({ ...history.state, position: { ...currentPosition(), followed: shown.page.followed?.() } }, "");
 }
 
 let saveTimer = 0;
@@ -127,6 +138,11 @@ function display(page) {
 function go(url) {
   const target = new URL(url, location.href);
   savePosition();
+  if (url.startsWith("#")) {
+    history.pushState({ ...history.state, position: undefined }, "", url);
+    shown?.page.followHash?.();
+    return;
+  }
   const state = target.pathname === "/signin" ? { afterSignIn: location.href, owner: history.state?.owner } : null;
   if (target.href !== location.href) history.pushState(state, "", url);
   else history.replaceState({ ...history.state, position: undefined }, "");
@@ -150,7 +166,7 @@ function retry() {
  */
 function onClick(event) {
   const link = event.target instanceof Element && event.target.closest("a");
-  if (!link || event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  if (!link || event.defaultPrevented || !isPlainClick(event)) return;
   if (link.origin !== location.origin || !views.has(link.pathname) || link.getAttribute("href")?.startsWith("#")) return;
   event.preventDefault();
   go(link.href);
@@ -167,7 +183,7 @@ function onHistory() {
  * @param {Page} page
  */
 async function followHash(page) {
-  page.followHash?.();
+  returnTo(page, history.state?.position);
   const dropped = claimEntry(await knownSession());
   if (dropped) render(false);
 }

@@ -1,5 +1,6 @@
 // The reader's position in a view: how far it is scrolled, and what has the focus.
 // It is saved in the history entry, so it outlasts a reload, and holds nothing but numbers.
+import { layOutAround } from "./code.js";
 import { byId } from "./dom.js";
 
 /**
@@ -11,13 +12,14 @@ import { byId } from "./dom.js";
  * @property {number[]} [opened] the indexes of the results that show all their lines
  * @property {number[]} [unfolded] and of those that show their other places
  * @property {number[]} [lengthened] and of those whose further places were loaded
+ * @property {{blob: number, line: number, offset: number}} [followed] the word whose definitions and uses are shown, and the start of its file's id
  * @property {number} focus the index of the stop in focus, or -1
  */
 
 const all = (/** @type {string} */ selector) => /** @type {HTMLElement[]} */ ([...byId("view").querySelectorAll(selector)]);
 
-/** What j and k move through: results, or the entries of a folder. */
-const stops = () => all(".stop");
+/** What j and k move through: results, the entries of a folder, or the links beside a file. */
+const stops = () => all(".stop").filter((stop) => stop.checkVisibility());
 
 /** @param {HTMLElement} stop */
 const rowOf = (stop) => stop.closest("article") ?? stop;
@@ -25,26 +27,36 @@ const rowOf = (stop) => stop.closest("article") ?? stop;
 const focusedStop = () => stops().findIndex((stop) => rowOf(stop).contains(document.activeElement));
 
 /**
- * The index of the last element that starts above the window, or -1. A file has thousands, so it bisects.
+ * The index of the last element that starts above a height in the window, or -1. There may be thousands, so it bisects.
  * @param {HTMLElement[]} elements from the top down
  */
-function lastAbove(elements) {
+function lastAbove(elements, top = 0) {
   let [above, below] = [-1, elements.length];
   while (below - above > 1) {
     const middle = Math.floor((above + below) / 2);
-    if (elements[middle].getBoundingClientRect().top <= 0) above = middle;
+    if (elements[middle].getBoundingClientRect().top <= top) above = middle;
     else below = middle;
   }
   return above;
 }
 
+/**
+ * A file's last line that starts above a height in the window. It finds the chunk first, since the lines of one that isn't laid out may overlap the next.
+ * @param {number} top
+ * @returns {HTMLElement | undefined}
+ */
+function lineAbove(top) {
+  const chunks = all(".file .chunk");
+  const lines = /** @type {HTMLElement[]} */ ([...(chunks[lastAbove(chunks, top)]?.children ?? [])]);
+  return lines[lastAbove(lines, top)];
+}
+
 /** @returns {Position} */
 export function currentPosition() {
   const results = all(".result");
-  const lines = all(".file .line");
   // A result or a line is a better anchor than the page's top, since notices, opened results and a file's other pages come and go.
   const anchor = lastAbove(results);
-  const row = lines[lastAbove(lines)];
+  const row = lineAbove(0);
   const top = (row ?? results[anchor])?.getBoundingClientRect().top ?? -scrollY;
   const matching = (/** @type {string} */ selector) => results.flatMap((result, i) => (result.matches(selector) ? [i] : []));
   return {
@@ -54,12 +66,34 @@ export function currentPosition() {
 }
 
 /** @param {Position} position */
-export function restorePosition({ anchor, line, scroll, focus }) {
+export function restorePosition(position) {
+  const { anchor, line, scroll } = position;
   const element = line ? all(`.file [data-line="${line}"]`)[0] : all(".result")[anchor];
+  layOutAround(element);
   const box = element?.getBoundingClientRect();
   const gap = 14; // between results
   scrollTo(0, box ? scrollY + box.top + Math.min(scroll, box.height + gap) : scroll);
-  stops()[focus]?.focus({ preventScroll: true });
+  restoreFocus(position);
+}
+
+/**
+ * Returns the stop that it gave the focus to, if that is there.
+ * @param {Position} position
+ * @returns {HTMLElement | undefined}
+ */
+export function restoreFocus({ focus }) {
+  const stop = stops()[focus];
+  stop?.focus({ preventScroll: true });
+  return stop;
+}
+
+/** How much of the window's top is under bars, as measureBars found. */
+export const coveredHeight = () => parseFloat(document.documentElement.style.getPropertyValue("--covered")) || 0;
+
+/** The number of a file's first line that no bar covers. */
+export function firstLineInSight() {
+  const covered = lineAbove(coveredHeight());
+  return covered ? Number(covered.dataset.line) + 1 : Number(all(".file .line")[0]?.dataset.line);
 }
 
 /**
@@ -69,7 +103,7 @@ export function restorePosition({ anchor, line, scroll, focus }) {
 export function step(by) {
   const list = stops();
   const from = focusedStop();
-  const covered = parseFloat(document.documentElement.style.getPropertyValue("--covered")) || 0;
+  const covered = coveredHeight();
   const next = from < 0 ? list.find((stop) => stop.getBoundingClientRect().top >= covered) ?? list.at(-1) : list[from + by] ?? list[from];
   if (!next) return;
   next.focus({ preventScroll: true });

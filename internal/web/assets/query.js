@@ -51,8 +51,16 @@ export function editOf(params) {
  * @param {string} value
  */
 export function qualifier(name, value) {
-  return /^[\w.+#-][\w./+#-]*$/.test(value) ? `${name}:${value}` : `${name}:"${value.replace(/["\\]/g, "\\$&")}"`;
+  return /^[\w.+#-][\w./+#-]*$/.test(value) ? `${name}:${value}` : `${name}:${quoted(value)}`;
 }
+
+const quoted = (/** @type {string} */ value) => `"${value.replace(/["\\]/g, "\\$&")}"`;
+
+/**
+ * Without quotes, a name with a dot in it would be refused as a qualified one.
+ * @param {string} name
+ */
+export const usesTerm = (name) => `uses:${/^\w+$/.test(name) ? name : quoted(name)}`;
 
 /**
  * Writes any text as a part of a /regex/.

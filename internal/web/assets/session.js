@@ -29,6 +29,8 @@ let onChange = () => {};
 // Counts checks, so that a late answer can't replace a newer one.
 let checksBegun = 0;
 let checkShown = 0;
+// A request that is in flight may be refused because of this tab's own sign-out, which will load the page again anyway.
+let signingOut = false;
 
 /**
  * Checks the session whenever it may have changed.
@@ -37,7 +39,7 @@ let checkShown = 0;
 export function watchSession(changed) {
   onChange = changed;
   // If the server can't be reached, the next request says so.
-  const check = () => checkSession().catch(() => {});
+  const check = () => signingOut || checkSession().catch(() => {});
   requests.addEventListener("unauthenticated", check);
   // Another tab has signed in or out, or has found that the session has ended.
   addEventListener("storage", (event) => event.key === signedOutKey || check());
@@ -144,9 +146,11 @@ export function claimEntry({ name }) {
 }
 
 async function signOut() {
+  signingOut = true;
   try {
     await request(endpoint, { method: "DELETE" });
   } catch (error) {
+    signingOut = false;
     fill(byId("session"), notice("error", "Signing out failed", "You are still signed in. ",
       error instanceof Refusal && `${error.hint} `, button("Try again", "link", signOut)));
     byId("session").scrollIntoView({ block: "nearest" });

@@ -1,0 +1,191 @@
+// A name's definitions and uses, as links beside the file that has it.
+import { search, timeoutMS } from "./api.js";
+import { excerpt } from "./code.js";
+import { count, fill, h } from "./dom.js";
+import { fileURL, matchFragment, placeOf, readable, searchURL } from "./links.js";
+import { gapNotices, gapsOf, notice, refusalNotice } from "./notices.js";
+import { remark, sheet } from "./panes.js";
+import { exactPath, qualifier, usesTerm } from "./query.js";
+import { parentOf, scopeOf } from "./refs.js";
+import { askAbout, failureNotice } from "./source.js";
+import { byteLength } from "./words.js";
+
+/**
+ * @typedef {import("./source.js").Source} Source
+ * @typedef {import("./links.js").Place} Place
+ * @typedef {import("./words.js").Word} Word
+ */
+
+// The pane shows this much. A link leads to a search for the rest.
+const usesHere = { max_lines: 200 };
+const usesElsewhere = { limit: 30, max_lines: 10, max_locations: 5 };
+
+/**
+ * @param {Source} source
+ * @param {Word} word
+ * @param {AbortSignal} signal
+ * @returns {Promise<API.DefinitionList>}
+ */
+export const findDefinitions = (source, { line, offset }, signal) => askAbout(source, "definitions", { line: `${line}`, offset: `${offset}` }, signal);
+
+/** @type {(source: Source, place: Place) => boolean} */
+const isSameRepo = (source, { repo }) => repo.toLowerCase() === source.repo.toLowerCase();
+
+/** @type {(source: Source, place: Place) => boolean} */
+const isSameFile = (source, place) => isSameRepo(source, place) && place.bytes === source.bytes;
+
+/**
+ * A link within the file is only a fragment, so that following it loads nothing.
+ * @type {(source: Source, place: Place, fragment: string) => string}
+ */
+const linkTo = (source, place, fragment) => (isSameFile(source, place) ? fragment : fileURL(place) + fragment);
+
+/**
+ * The sheet for one word. `defined` resolves once its definitions are shown, and `used` once its uses are, with those in this file.
+ * Neither rejects, since the sheet shows what fails.
+ * @param {Source} source
+ * @param {Word} word
+ * @param {Promise<API.DefinitionList>} asked
+ * @param {{close: () => void, retry: () => unknown, signal: AbortSignal}} controls
+ */
+export function nameSheet(source, word, asked, { close, retry, signal }) {
+  const title = h("h2", { tabindex: "-1" }, h("code", {}, word.text));
+  const { element, body } = sheet("followed", title, close);
+  const loading = h("div", { class: "loading" }, remark("Searching…"));
+  fill(body, loading);
+
+  const showDefinitions = async () => {
+    try {
+      const found = await asked;
+      if (found.name) {
+        fill(title, h("code", {}, found.name));
+        loading.before(definitionsPart(source, found, retry));
+        return found;
+      }
+      fill(body, remark("Spur finds no name here. It follows those in code, outside comments and strings, in the languages that have an outline. ",
+        h("a", { class: "stop", href: searchURL(`${scopeOf(source.repo)} ${qualifier("content", word.text)}`) }, "Search for this word")));
+    } catch (error) {
+      if (!signal.aborted) fill(body, failureNotice(error, retry));
+    }
+    return undefined;
+  };
+
+  const showUses = async () => {
+    const found = await defined;
+    if (!found) return [];
+    try {
+      const uses = await findUses(source, found, signal);
+      loading.replaceWith(usesPart(source, found.name, uses, retry));
+      const [commit] = Object.values(uses.here.commits);
+      if (commit !== source.commit) body.prepend(notice("info", "These are of a newer commit", "The one on the screen is no longer indexed. This file is the same in both."));
+      return uses.here.results.filter(({ blob }) => blob === source.blob).flatMap(({ lines }) => lines);
+    } catch (error) {
+      if (!signal.aborted) loading.replaceWith(h("section", { class: "uses" }, h("h3", {}, "Uses"), refusalNotice(error, { retry })));
+      return [];
+    }
+  };
+  const defined = showDefinitions();
+  return { element, title, defined, used: showUses() };
+}
+
+/**
+ * Other definitions are folded away only if the server is sure of the first.
+ * @param {Source} source
+ * @param {API.DefinitionList} found
+ * @param {() => unknown} retry
+ */
+function definitionsPart(source, found, retry) {
+  const { name, definitions, sure, snapshot } = found;
+  const rows = definitions.map((definition) => {
+    const place = placeOf(definition, snapshot);
+    const line = { number: definition.line, text: definition.text, offset: 0, ranges: rangesOfName(definition.text, name) };
+    return fileRows(source, place, [line]);
+  });
+  const more = found.partial_reasons.includes("limit");
+  const all = (more || rows.length === 0) && h("a", { class: "further", href: searchURL(qualifier("symbol", name)) }, "Search everywhere for definitions");
+  const folded = sure && rows.length > 1 && h("details", {}, h("summary", {}, `${count(rows.length - 1, "other")} of this name`), ...rows.slice(1), all);
+  return h("section", { class: "definitions" },
+    h("h3", {}, sure || rows.length === 0 ? "Definition" : count(rows.length, "possible definition"), !sure && rows.length > 1 && h("small", {}, "likeliest first")),
+    ...gapNotices(found, retry),
+    rows.length === 0 && remark(gapsOf(found).length > 0 ? "None in what could be searched." : "None found."),
+    ...(sure ? [rows[0], folded] : [...rows, all]));
+}
+
+/**
+ * Where a defining line has its name, in bytes. A word that merely holds it, as Reader does Read, is passed over.
+ * @param {string} text
+ * @param {string} name
+ * @returns {[number, number][]}
+ */
+function rangesOfName(text, name) {
+  for (let at = text.indexOf(name); at >= 0; at = text.indexOf(name, at + 1)) {
+    if (/[\p{L}\p{N}_]/u.test(text.charAt(at - 1) + text.charAt(at + name.length))) continue;
+    const start = byteLength(text.slice(0, at));
+    return [[start, start + byteLength(name)]];
+  }
+  return [];
+}
+
+/** @type {(source: Source, name: string) => string} */
+const usesQuery = ({ repo }, name) => `${usesTerm(name)} ${scopeOf(repo)}`;
+
+/**
+ * This file is searched apart from the others, so that it comes first however many they are.
+ * @param {Source} source
+ * @param {API.DefinitionList} found
+ * @param {AbortSignal} signal
+ */
+async function findUses(source, { name, snapshot }, signal) {
+  const query = usesQuery(source, name);
+  const thisFile = exactPath(readable(source.bytes));
+  const [here, elsewhere] = await Promise.all([
+    search({ query: `${query} ${thisFile}`, ...usesHere, snapshot, timeout_ms: timeoutMS }, signal),
+    search({ query: `${query} -${thisFile}`, ...usesElsewhere, snapshot, timeout_ms: timeoutMS }, signal),
+  ]);
+  return { here, elsewhere };
+}
+
+/**
+ * @param {Source} source
+ * @param {string} name
+ * @param {Awaited<ReturnType<typeof findUses>>} uses
+ * @param {() => unknown} retry
+ */
+function usesPart(source, name, { here, elsewhere }, retry) {
+  const query = usesQuery(source, name);
+  const files = [...here.results, ...elsewhere.results].flatMap((result) => result.locations.map((location) => ({ location, ...result })));
+  const path = readable(source.bytes);
+  files.sort((a, b) => sharedFolders(path, b.location.path) - sharedFolders(path, a.location.path));
+  const rows = files.map(({ location, blob, lines, more_lines: more }) => fileRows(source, placeOf(location, here.snapshot, blob), lines,
+    more && h("a", { class: "further stop", href: searchURL(`${query} ${exactPath(location.path)}`) }, "More in this file")));
+  const total = files.reduce((sum, { lines }) => sum + lines.length, 0);
+  const lacking = [elsewhere, here].find((page) => gapsOf(page).length > 0);
+  const whole = [here, elsewhere].every((page) => page.partial_reasons.length === 0);
+  const otherRepos = `${usesTerm(name)} -${qualifier("repo", parentOf(source.repo))}`;
+  return h("section", { class: "uses" },
+    h("h3", {}, "Uses", total > 0 && h("small", {}, `${whole ? "" : "at least "}${count(total, "line")} in ${count(files.length, "file")}`)),
+    ...(lacking ? gapNotices(lacking, retry) : []),
+    total === 0 && remark(lacking ? "None in what could be searched." : "None in this repository."),
+    ...rows,
+    !whole && h("a", { class: "further stop", href: searchURL(query) }, "All uses in this repository"),
+    h("a", { class: "further stop", href: searchURL(otherRepos) }, "Search other repositories"));
+}
+
+/** @type {(a: string, b: string) => number} */
+const sharedFolders = (a, b) => [...a.matchAll(/\//g)].filter(({ index }) => b.startsWith(a.slice(0, index + 1))).length;
+
+/**
+ * Some lines of one file, under its name.
+ * @param {Source} source
+ * @param {Place} place
+ * @param {API.Line[]} lines
+ * @param {import("./dom.js").Child} [more]
+ */
+function fileRows(source, place, lines, more) {
+  // Each part of a path is a box, so that it wraps at its slashes.
+  const name = (isSameFile(source, place) ? "This file" : readable(place.bytes)).split(/(?<=\/)/).map((part) => h("span", {}, part));
+  return h("div", { class: "place" },
+    h("h4", {}, !isSameRepo(source, place) && h("span", { class: "repo" }, parentOf(place.repo)), ...name),
+    ...lines.map((line) => h("a", { class: "stop", href: linkTo(source, place, matchFragment(line)) }, h("span", {}, `${line.number}`), excerpt(line))),
+    more);
+}

@@ -1,0 +1,36 @@
+// Asks the server about the very text that is on the screen.
+import { call, Refusal } from "./api.js";
+import { placeQuery } from "./links.js";
+import { notice, refusalNotice } from "./notices.js";
+
+/**
+ * A file that is shown. Unlike a link's, its blob id is whole.
+ * @typedef {import("./links.js").Place} Source
+ */
+
+/**
+ * Names the file at its snapshot. Once that has expired it names the newest, where the blob id lets only the same text through.
+ * @param {Source} source
+ */
+export const sourceQuery = (source) => `${placeQuery({ ...source, commit: "" })}&or_latest=true`;
+
+/**
+ * @param {Source} source
+ * @param {"outline" | "definitions"} endpoint
+ * @param {Record<string, string>} params
+ * @param {AbortSignal} signal
+ */
+export async function askAbout(source, endpoint, params, signal) {
+  const { body } = await call(`${endpoint}?${sourceQuery(source)}&${new URLSearchParams(params)}`, { signal });
+  return JSON.parse(body);
+}
+
+/**
+ * @param {unknown} error from askAbout
+ * @param {() => unknown} retry
+ */
+export function failureNotice(error, retry) {
+  const code = error instanceof Refusal && error.code;
+  if (code === "too_large") return notice("info", "This file is too large to follow", "Search for a name with symbol: or uses:.");
+  return refusalNotice(error, code === "snapshot_expired" ? { title: "This file has changed", serversHint: true } : { retry });
+}
