@@ -12,8 +12,9 @@ const (
 	slowReads = 2
 	// A wide search wants so few files of a shard that it reads no more than plainlyRead, unless some fail to match.
 	plainlyRead = 2
-	// maxAhead candidates fill a disk's queue.
-	maxAhead = 32
+	// Verifying usualAhead candidates takes as long as a read of an SSD. What is still ahead when a scan stops was read in vain, so
+	// only a long one goes further: by one for each readPerAhead that it has read, until maxAhead fill the disk's queue.
+	usualAhead, readPerAhead, maxAhead = 8, 16, 32
 	// blocksAhead of each are enough for the first lines of most files.
 	blocksAhead = 8
 )
@@ -40,7 +41,7 @@ func (s *scan) readAhead(st *stream, wasRead bool) {
 		return
 	}
 	s.filesRead++
-	lead := min(maxAhead, s.filesRead-plainlyRead)
+	lead := min(s.filesRead-plainlyRead, max(usualAhead, s.filesRead/readPerAhead), maxAhead)
 	if lead <= 0 || !s.readsAhead() {
 		return
 	}
