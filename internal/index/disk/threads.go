@@ -11,14 +11,21 @@ import (
 // The reader must queue for it again. For reads of an SSD that takes nearly a tenth of a shard's CPU.
 // So as many reads as the process has threads to spare don't tell the scheduler.
 //
+// On a busy core, those threads are mostly not waiting for the disk, but for the kernel to run them again. So while
+// reads are brisk, one more may keep its thread. A slower disk needs more reads under way than there are threads.
+//
 // The collector must wait for such a read before it can pause the process. So after one that was sluggish, all reads are usual for a while.
 type spareThreads struct {
 	free atomic.Int32
+	// isBrisk is about the last read.
+	isBrisk atomic.Bool
 	// waryUntil is nil until a read has been sluggish.
 	waryUntil atomic.Pointer[time.Time]
 }
 
 const (
+	// briskRead is what an SSD takes at worst.
+	briskRead = time.Millisecond
 	// sluggishRead is a hundred times what an SSD takes, and is about when a gateway asks the twin.
 	sluggishRead = 25 * time.Millisecond
 	// Reads are then usual for wariness times as long as that one took. So if the disk stays sluggish, few collections meet one.
@@ -37,11 +44,13 @@ func (s *spareThreads) use(call func()) bool {
 		return false
 	}
 	defer s.free.Add(1)
-	if s.free.Add(-1) < 0 {
+	if left := s.free.Add(-1); left < -1 || left == -1 && !s.isBrisk.Load() {
 		return false
 	}
 	call()
-	if took := time.Since(began); took >= sluggishRead {
+	took := time.Since(began)
+	s.isBrisk.Store(took < briskRead)
+	if took >= sluggishRead {
 		s.waryUntil.Store(new(began.Add(wariness * took)))
 	}
 	return true

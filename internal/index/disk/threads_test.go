@@ -21,10 +21,14 @@ func TestOnlySpareThreadsWaitForTheDisk(t *testing.T) {
 			depth++
 			threads.use(nest)
 		}
-		for range 2 {
+		for _, step := range []struct {
+			lastRead time.Duration
+			depth    int
+		}{{briskRead, 2}, {briskRead / 2, 3}, {briskRead, 2}} {
+			threads.use(func() { time.Sleep(step.lastRead) })
 			depth = 0
 			require.True(t, threads.use(nest))
-			require.Equal(t, 2, depth)
+			require.Equal(t, step.depth, depth)
 		}
 	})
 }
