@@ -27,7 +27,7 @@ const (
 //
 // A new page joins the trial queue, and is evicted from its end unless it was used again meanwhile.
 // Then it joins the main queue, where it goes round for as long as it is used. So a scan
-// replaces only the trial queue.
+// replaces only the trial queue. Pages that an earlier process had kept need no second trial: see Warm.
 type Cache struct {
 	slabs    []*slab // each is set before any of its frames is given out
 	lastFile atomic.Uint64
@@ -170,11 +170,22 @@ func (c *Cache) has(n uint32, key uint64) bool {
 	return f.key == key
 }
 
-// put keeps the page at the start of data, and returns its frame.
-func (c *Cache) put(key uint64, data []byte) uint32 {
+// hasProven is has for a page that isn't merely on trial. While the trial queue has far more than its share, the
+// cache has room for such pages too, and all count.
+func (c *Cache) hasProven(n uint32, key uint64) bool {
+	if !c.has(n, key) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.frame(n).inMain || c.trial.len > 2*(c.made/trialShare)
+}
+
+// put keeps the page at the start of data, in the trial queue or the main one, and returns its frame.
+func (c *Cache) put(key uint64, data []byte, in *queue) uint32 {
 	c.mu.Lock()
 	n := c.takeFrame()
-	c.push(&c.trial, n)
+	c.push(in, n)
 	f := c.frame(n)
 	f.mu.Lock()
 	c.mu.Unlock()

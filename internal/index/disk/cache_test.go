@@ -27,7 +27,7 @@ func TestTheCacheKeepsToItsSizeAsThatChanges(t *testing.T) {
 		require.LessOrEqual(t, c.Size(), slabs*slabBytes)
 		for range 20 * slabFrames {
 			key++
-			require.True(t, c.has(c.put(key, pageFor(key)), key))
+			require.True(t, c.has(c.put(key, pageFor(key), &c.trial), key))
 		}
 		require.Equal(t, slabs*slabBytes-PageSize, c.Size())
 	}
@@ -48,7 +48,7 @@ func TestReadersGetTheirOwnPageOrNoneWhileTheCacheShrinks(t *testing.T) {
 				case i%10 == 0 && frames[page] != noFrame:
 					c.forget(frames[page], key)
 				case c.get(got, frames[page], key, 0) == 0:
-					frames[page] = c.put(key, pageFor(key))
+					frames[page] = c.put(key, pageFor(key), &c.trial)
 				default:
 					assert.True(t, bytes.Equal(pageFor(key), got))
 				}

@@ -11,6 +11,7 @@ import (
 
 // A process that starts with an empty cache needs several times the reads that its disk can do. So it
 // notes now and then which pages are cached, and the next one reads those before it takes searches.
+// They go straight into the main queue. Most are wanted only once in some minutes, and on trial they would be evicted before that.
 // A note is only a hint: it names files by their digests, and each page is checked as any other is.
 const (
 	// Cached pages share a read if at most warmGap others lie between them. An SSD's share
@@ -27,7 +28,7 @@ type pageSet []byte
 
 func (s pageSet) has(page int64) bool { return page/8 < int64(len(s)) && s[page/8]>>(page%8)&1 != 0 }
 
-// NoteCached replaces a note of which pages of some files are cached. It calls pause every so often.
+// NoteCached replaces a note of which pages of some files have a place in the cache. It calls pause every so often.
 func NoteCached(note Path, files []*File, pause func() error) error {
 	cached := map[string]pageSet{}
 	for _, f := range files {
@@ -38,7 +39,7 @@ func NoteCached(note Path, files []*File, pause func() error) error {
 					return err
 				}
 			}
-			if f.isCached(page) {
+			if f.cache.hasProven(f.frames[page].Load(), f.key(page)) {
 				set[page/8] |= 1 << (page % 8)
 			}
 		}
@@ -104,7 +105,7 @@ func (r warmRead) run() error {
 	}
 	for page := r.first; page < r.end; page++ {
 		if r.wanted.has(page) {
-			f.keep(page, pages[page*PageSize-start:])
+			f.keep(page, pages[page*PageSize-start:], &f.cache.main)
 		}
 	}
 	return nil

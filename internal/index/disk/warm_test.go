@@ -47,6 +47,23 @@ func TestWarmingBringsBackJustThePagesThatWereCached(t *testing.T) {
 	require.Equal(t, f.body, all)
 }
 
+func TestPagesInUseOutlastARestartAndAScanAfterIt(t *testing.T) {
+	const cached, hot, all = 200, 160, 2000
+	d := disktest.New().Disk(cached)
+	f := newFile(t, d, 0, all*disk.PageSize)
+	f.misses(t, 0, cached)
+	f.misses(t, 0, hot)
+	f.misses(t, cached, all)
+	require.NoError(t, disk.NoteCached(d.Path("note"), []*disk.File{f.File}, func() error { return nil }))
+	f.Close()
+
+	f, d = f.restarted(t, cached)
+	require.NoError(t, disk.Warm(t.Context(), d.Path("note"), []*disk.File{f.File}))
+	require.EqualValues(t, hot*disk.PageSize, d.Cache.Size(), "those on trial are left out")
+	f.misses(t, cached, all)
+	require.Zero(t, f.misses(t, 0, hot))
+}
+
 func TestWarmingFindsDamage(t *testing.T) {
 	f, note := noted(t, disktest.New().Disk(1000))
 	f.all[25*disk.PageSize] ^= 1
