@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/headroom"
+	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -148,6 +149,7 @@ const fewThreads = 4
 // tuneRuntime sets what the operator hasn't.
 func (r role) tuneRuntime() {
 	linguist.ShelveTokens()
+	go pages.PreferHugeCode()
 	if os.Getenv("GOGC") == "" {
 		if r.hugePages {
 			headroom.PreferHugePages()
