@@ -201,6 +201,7 @@ func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
 	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.SavedParts() {
 		return nil
 	}
+	r.retire(r.engine.JoinFresh(r.ctx)) // Any other failure only makes more files.
 	if err := r.save(r.ctx); err != nil {
 		return err
 	}

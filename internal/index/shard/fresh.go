@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/sched"
 )
 
 // What small pushes bring is fresh: it stays on the heap, where parts are merged by copying, with no index of text and no file.
@@ -24,6 +27,8 @@ const (
 	maxBuffered = 12
 	// Fewer than that are merged at most every copyEvery.
 	copyEvery = 400 * time.Millisecond
+	// Copying joinedText takes about as long as making a file.
+	joinedText = 128 << 10
 )
 
 func (p weight) isFresh(quiet time.Duration) bool {
@@ -52,6 +57,29 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 		return waiting[1:]
 	}
 	return nil
+}
+
+// JoinFresh copies the small segments that have no file yet into one. Call it before a routine Save, which would
+// otherwise write and sync a file for each of the last pushes.
+func (s *Shard) JoinFresh(ctx context.Context) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		return sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
+			if join := s.nextJoin(); join != nil {
+				return join(ctx)
+			}
+			return nil
+		})
+	})
+}
+
+func (s *Shard) nextJoin() job {
+	s.write.Lock()
+	defer s.write.Unlock()
+	small := slices.DeleteFunc(s.unclaimed(false), func(c content) bool { return c.written.Load() || c.TextBytes() > joinedText })
+	if len(small) < 2 || textBytes(small) > searchedText { // More would need an index.
+		return nil
+	}
+	return s.mergeContents(small, mergeOutput{unindexedLimit: searchedText})
 }
 
 // newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most maxEvents.

@@ -69,3 +69,18 @@ func TestATrickleDoesNotKeepMuchDeletedTextInASmallShard(t *testing.T) {
 	}
 	require.Less(t, s.Stats().ContentBytes, uint64(smallCopy))
 }
+
+func TestASaveAfterJoiningWritesOneSegmentForTheLastPushes(t *testing.T) {
+	t.Parallel()
+	const pushes = 8
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	for i := range pushes {
+		w.push(1, map[string]string{fmt.Sprint("f", i): fmt.Sprintln("alpha", i)})
+	}
+	require.Equal(t, pushes, s.Stats().Segments)
+	require.NoError(t, s.JoinFresh(t.Context()))
+	w.shards[0] = w.open(w.checkpoint(s))
+	require.Equal(t, 1, w.shards[0].Stats().Segments)
+	require.Len(t, w.find("alpha", admin), pushes)
+}
