@@ -149,7 +149,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		if overlaps {
 			after, batch.Publish = r.overlap.Position, r.overlap.unpublished(batch.Publish)
 		}
-		batch.Publish = batch.Publish[:min(len(batch.Publish), limit)]
+		batch.Publish = batch.Publish[:min(len(batch.Publish), publishedPerCommand*limit)]
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.Secured())
@@ -171,7 +171,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		return nodes, noEntry
 	}
 	r.append(after, batch, anchor)
-	full := max(len(batch.Commands), len(batch.Publish)) == limit
+	full := len(batch.Commands) == limit || len(batch.Publish) == publishedPerCommand*limit
 	if !full || !mayOverlap(batch) || r.queue.empty() {
 		r.finishApplying()
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,24 +18,47 @@ const (
 	// maxCommandBytes leaves room in an entry for the leader's decisions, such as a first placement.
 	maxCommandBytes = log.MaxPayload * 5 / 8
 	// Searches wait for the entry being applied, so it takes only a few milliseconds' worth of
-	// commands and of pushes to publish. If appends are slow it takes one for each timePerCommand
+	// commands. If appends are slow it takes one for each timePerCommand
 	// of the last, up to maxCommands, so that a slow etcd still carries ten times the peak.
 	usualCommands  = 64
 	maxCommands    = 1000
 	timePerCommand = 200 * time.Microsecond
+	// Publishing a push takes a fifth as long as accepting it. An entry may publish more than it accepts, or a leader that is behind would never shorten its backlog.
+	publishedPerCommand = 2
 	// membersPerCommand is how many members of teams take as long to fold as one usual command.
 	membersPerCommand = 32
-	// maxQueued is several seconds of writing at full speed.
+	// maxQueued in one line is several seconds of writing at full speed.
 	maxQueued = 32 * maxCommands
 )
 
-// queue holds commands from their arrival until their entry is applied.
+// The lines of the queue. Pushes and new tokens come by the thousand, from an import or from a host that signs everyone in.
+const (
+	otherLine = iota
+	pushesLine
+	tokensLine
+	lines
+)
+
+func lineOf(cmd *wire.Command) int {
+	switch {
+	case cmd.GetAccept() != nil:
+		return pushesLine
+	case cmd.GetAddToken() != nil:
+		return tokensLine
+	}
+	return otherLine
+}
+
+// queue holds commands from their arrival until their entry is applied. Its lines take turns, so a flood in one delays no removal of access.
+// Nothing depends on the order of commands that wait together, since they may have reached the leader in any.
 type queue struct {
 	// wake tells the leader's loop that there may be something to write.
 	wake chan struct{}
 
 	mu      sync.Mutex
-	waiting []*ticket
+	waiting [lines][]*ticket
+	// turn is the line that gives the next command, if it has one.
+	turn int
 	// sent holds the commands of the entry being appended, by id.
 	sent   map[string][]*ticket
 	closed bool
@@ -62,13 +86,7 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 		return nil, api.Errorf(api.CodeTooLarge, "Split it into smaller changes.", "the change takes %d bytes in the log, and the limit is %d", size, maxCommandBytes)
 	}
 	t := &ticket{ctx, cmd, make(chan *wire.Result, 1)}
-	q.mu.Lock()
-	full := len(q.waiting) >= maxQueued || q.closed
-	if !full {
-		q.waiting = append(q.waiting, t)
-	}
-	q.mu.Unlock()
-	if full {
+	if !q.add(t) {
 		return nil, rpc.Unavailable("this catalog can't take more writes now")
 	}
 	q.poke()
@@ -83,21 +101,42 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	}
 }
 
+// add reports false if the queue is closed, or the command's line is full.
+func (q *queue) add(t *ticket) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	line := &q.waiting[lineOf(t.cmd)]
+	if len(*line) >= maxQueued || q.closed {
+		return false
+	}
+	*line = append(*line, t)
+	return true
+}
+
+// next returns the command whose turn it is, or nil. It drops those whose callers have left. The caller holds mu.
+func (q *queue) next() *ticket {
+	for range lines {
+		for line := &q.waiting[q.turn]; len(*line) > 0; *line = (*line)[1:] {
+			if first := (*line)[0]; first.ctx.Err() == nil {
+				return first
+			}
+		}
+		q.turn = (q.turn + 1) % lines
+	}
+	return nil
+}
+
 // commandLimit returns how many commands an entry may have, given how long it took to decide and append the last.
 func commandLimit(overhead time.Duration) int {
 	return min(max(usualCommands, int(overhead/timePerCommand)), maxCommands)
 }
 
-// take returns the commands for the next entry. One whose caller has left is dropped. Without mayAnchor, it stops before a checkpoint of the catalog.
+// take returns the commands for the next entry. Without mayAnchor, it stops before a checkpoint of the catalog.
 func (q *queue) take(limit int, membersMoved func(*wire.Command) int, mayAnchor bool) (commands []*wire.Command) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	members := 0
-	for size := 0; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
-		t := q.waiting[0]
-		if t.ctx.Err() != nil {
-			continue
-		}
+	size, members := 0, 0
+	for t := q.next(); t != nil; t = q.next() {
 		size += t.cmd.SizeVT()
 		members += membersMoved(t.cmd)
 		manyMembers := members > limit*membersPerCommand && len(commands) > 0
@@ -105,6 +144,8 @@ func (q *queue) take(limit int, membersMoved func(*wire.Command) int, mayAnchor 
 			q.poke()
 			break
 		}
+		q.waiting[q.turn] = q.waiting[q.turn][1:]
+		q.turn = (q.turn + 1) % lines
 		commands = append(commands, t.cmd)
 		q.sent[string(t.cmd.Id)] = append(q.sent[string(t.cmd.Id)], t)
 	}
@@ -135,7 +176,7 @@ func turnOf(cmd *wire.Command) int {
 func (q *queue) empty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.waiting) == 0
+	return q.next() == nil
 }
 
 // settle takes the commands that have results off the queue. Their callers wait until answer is called.
@@ -166,12 +207,11 @@ func (q *queue) close() {
 func (q *queue) abandon() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, tickets := range q.sent {
-		q.waiting = append(q.waiting, tickets...)
+	for _, tickets := range slices.AppendSeq(q.waiting[:], maps.Values(q.sent)) {
+		for _, t := range tickets {
+			t.result <- nil
+		}
 	}
-	for _, t := range q.waiting {
-		t.result <- nil
-	}
-	q.waiting = nil
+	clear(q.waiting[:])
 	clear(q.sent)
 }

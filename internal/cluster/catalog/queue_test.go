@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ func TestShortEntriesStillCarryThreeTimesThePeakOnASlowEtcd(t *testing.T) {
 func TestAnEntryMovesFewMembersOfTeams(t *testing.T) {
 	q := newQueue()
 	for range 10 {
-		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: &wire.Command{}})
+		q.add(&ticket{ctx: t.Context(), cmd: &wire.Command{}})
 	}
 	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return state.MembersAtOnce }, true), 2)
 	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }, true), 1)
@@ -41,7 +42,7 @@ func TestTheJoinsOfAnEntryComeAfterItsPushesAndGrants(t *testing.T) {
 	q := newQueue()
 	for _, id := range []string{"join", "repeat", "push", "draft", "grant", "another"} {
 		commands[id].Id = []byte(id)
-		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: commands[id]})
+		q.add(&ticket{ctx: t.Context(), cmd: commands[id]})
 	}
 	var order []string
 	for _, cmd := range q.take(usualCommands, func(*wire.Command) int { return 0 }, true) {
@@ -50,11 +51,25 @@ func TestTheJoinsOfAnEntryComeAfterItsPushesAndGrants(t *testing.T) {
 	require.Equal(t, []string{"push", "grant", "join", "draft", "another", "repeat"}, order)
 }
 
+func TestFloodsOfTokensAndPushesDelayNeitherEachOtherNorARemoval(t *testing.T) {
+	q := newQueue()
+	token, push := &wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{}}}, acceptCommand(&wire.Accept{})
+	removal := &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{}}}
+	for _, cmd := range slices.Concat(slices.Repeat([]*wire.Command{token}, 1000), slices.Repeat([]*wire.Command{push}, 1000), []*wire.Command{removal}) {
+		q.add(&ticket{ctx: t.Context(), cmd: cmd})
+	}
+	taken := map[*wire.Command]int{}
+	for _, cmd := range q.take(1+2*30, func(*wire.Command) int { return 0 }, true) {
+		taken[cmd]++
+	}
+	require.Equal(t, []int{1, 30, 30}, []int{taken[removal], taken[push], taken[token]})
+}
+
 func TestTheCatalogsCheckpointWaitsForAnEntryThatOverlapsNone(t *testing.T) {
 	q, noMembers := newQueue(), func(*wire.Command) int { return 0 }
 	checkpoint := &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{}}}
 	for _, cmd := range []*wire.Command{{}, checkpoint, {}} {
-		q.waiting = append(q.waiting, &ticket{ctx: t.Context(), cmd: cmd})
+		q.add(&ticket{ctx: t.Context(), cmd: cmd})
 	}
 	require.Len(t, q.take(usualCommands, noMembers, false), 1)
 	require.Len(t, q.take(usualCommands, noMembers, true), 2)
