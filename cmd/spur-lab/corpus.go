@@ -65,7 +65,7 @@ func corpusLoadCommand() *cobra.Command {
 	var bulk load.Bulk
 	t.addFlags(cmd)
 	cmd.Flags().Var(&bulk.Part, "part", "this machine's part, counting from 0")
-	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "how many origins are in flight at once, and how many forks")
+	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "how many origins are in flight at once, beside twice as many forks")
 	wait := cmd.Flags().Bool("wait", true, "then wait until the cluster has no push left to index")
 	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, _ []string) error {
 		return t.load(cmd, c, &bulk, *wait)

@@ -26,12 +26,14 @@ const (
 	sentFileWork, repoWork = 20, 50
 	// An origin of largeOrigin files takes a busy loader some seconds to write.
 	largeOrigin = 500
+	// A corpus has 1.6 forks for each origin, and they wait as long. With fewer in flight, most would be left for the end.
+	forksPerOrigin = 2
 )
 
 // Bulk loads a part of a corpus. Run again, it skips the repositories that are there.
 type Bulk struct {
 	Part Part
-	// Concurrency is how many origins are in flight, and how many forks. Each waits for the store and the log, so a large cluster needs thousands in all.
+	// Concurrency is how many origins are in flight, beside forksPerOrigin times as many forks. Each waits for the store and the log, so a large cluster needs thousands in all.
 	Concurrency int
 	Progress    io.Writer
 
@@ -164,7 +166,7 @@ func (b *Bulk) forks(ctx context.Context, h *Host, pushed <-chan *family) error 
 			}
 		}
 	}
-	return Each(ctx, b.Concurrency, all, func(ctx context.Context, f fork) error {
+	return Each(ctx, forksPerOrigin*b.Concurrency, all, func(ctx context.Context, f fork) error {
 		if err := f.awaitOrigin(); err != nil {
 			return err
 		}
