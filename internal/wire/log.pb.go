@@ -5956,6 +5956,51 @@ func (x *Update) GetFormat() uint32 {
 }
 
 // AccessChange gives a repository a new access.Word. Zero deletes it.
+// UpdateParent reads one field of an Update, and spares the decoding of its pushes.
+type UpdateParent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint64                 `protobuf:"fixed64,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateParent) Reset() {
+	*x = UpdateParent{}
+	mi := &file_log_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateParent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateParent) ProtoMessage() {}
+
+func (x *UpdateParent) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
+func (*UpdateParent) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *UpdateParent) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
 type AccessChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -5968,7 +6013,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6025,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6038,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -6027,7 +6072,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6084,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6052,7 +6097,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -6081,7 +6126,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6093,7 +6138,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6106,7 +6151,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6141,7 +6186,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6153,7 +6198,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6166,7 +6211,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6221,7 +6266,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6233,7 +6278,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6246,7 +6291,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6273,7 +6318,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6285,7 +6330,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6298,7 +6343,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6320,7 +6365,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6332,7 +6377,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6345,7 +6390,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Release) GetVersion() string {
@@ -6937,7 +6982,9 @@ const file_log_proto_rawDesc = "" +
 	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x17\n" +
 	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"W\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"&\n" +
+	"\fUpdateParent\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\x06R\x06parent\"W\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\x12\x1f\n" +
@@ -6980,7 +7027,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -7041,20 +7088,21 @@ var file_log_proto_goTypes = []any{
 	(*PushRow)(nil),          // 56: spur.PushRow
 	(*Meta)(nil),             // 57: spur.Meta
 	(*Update)(nil),           // 58: spur.Update
-	(*AccessChange)(nil),     // 59: spur.AccessChange
-	(*ListOwner)(nil),        // 60: spur.ListOwner
-	(*Slice)(nil),            // 61: spur.Slice
-	(*Op)(nil),               // 62: spur.Op
-	(*Blob)(nil),             // 63: spur.Blob
-	(*FinishUpgrade)(nil),    // 64: spur.FinishUpgrade
-	(*Release)(nil),          // 65: spur.Release
-	nil,                      // 66: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 67: spur.ReportSync
-	(*RetireSync)(nil),       // 68: spur.RetireSync
-	(*BeginPass)(nil),        // 69: spur.BeginPass
-	(*FinishPass)(nil),       // 70: spur.FinishPass
-	(*ResetPermissions)(nil), // 71: spur.ResetPermissions
-	(*Permissions)(nil),      // 72: spur.Permissions
+	(*UpdateParent)(nil),     // 59: spur.UpdateParent
+	(*AccessChange)(nil),     // 60: spur.AccessChange
+	(*ListOwner)(nil),        // 61: spur.ListOwner
+	(*Slice)(nil),            // 62: spur.Slice
+	(*Op)(nil),               // 63: spur.Op
+	(*Blob)(nil),             // 64: spur.Blob
+	(*FinishUpgrade)(nil),    // 65: spur.FinishUpgrade
+	(*Release)(nil),          // 66: spur.Release
+	nil,                      // 67: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 68: spur.ReportSync
+	(*RetireSync)(nil),       // 69: spur.RetireSync
+	(*BeginPass)(nil),        // 70: spur.BeginPass
+	(*FinishPass)(nil),       // 71: spur.FinishPass
+	(*ResetPermissions)(nil), // 72: spur.ResetPermissions
+	(*Permissions)(nil),      // 73: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -7085,12 +7133,12 @@ var file_log_proto_depIdxs = []int32{
 	41, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	37, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	36, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	67, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	68, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	64, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	69, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	70, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	71, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	68, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	69, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	65, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	70, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	71, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	72, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
 	43, // 34: spur.Command.set_shape:type_name -> spur.SetShape
 	44, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	11, // 36: spur.Command.precondition:type_name -> spur.Precondition
@@ -7111,7 +7159,7 @@ var file_log_proto_depIdxs = []int32{
 	32, // 51: spur.Checkpoints.list:type_name -> spur.Checkpoint
 	33, // 52: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
 	32, // 53: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	66, // 54: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	67, // 54: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
 	48, // 55: spur.Placement.stand_ins:type_name -> spur.StandIn
 	28, // 56: spur.Repo.acknowledged:type_name -> spur.Commit
 	28, // 57: spur.Repo.indexed:type_name -> spur.Commit
@@ -7120,14 +7168,14 @@ var file_log_proto_depIdxs = []int32{
 	55, // 60: spur.PushRow.push:type_name -> spur.Push
 	28, // 61: spur.PushRow.commit:type_name -> spur.Commit
 	6,  // 62: spur.Meta.cluster:type_name -> spur.Cluster
-	72, // 63: spur.Meta.permissions:type_name -> spur.Permissions
+	73, // 63: spur.Meta.permissions:type_name -> spur.Permissions
 	3,  // 64: spur.Meta.earlier_generations:type_name -> spur.EpochRange
 	1,  // 65: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	60, // 66: spur.Update.lists:type_name -> spur.ListOwner
-	59, // 67: spur.Update.access:type_name -> spur.AccessChange
+	61, // 66: spur.Update.lists:type_name -> spur.ListOwner
+	60, // 67: spur.Update.access:type_name -> spur.AccessChange
 	55, // 68: spur.Update.accepted:type_name -> spur.Push
-	62, // 69: spur.Slice.ops:type_name -> spur.Op
-	63, // 70: spur.Slice.blobs:type_name -> spur.Blob
+	63, // 69: spur.Slice.ops:type_name -> spur.Op
+	64, // 70: spur.Slice.blobs:type_name -> spur.Blob
 	71, // [71:71] is the sub-list for method output_type
 	71, // [71:71] is the sub-list for method input_type
 	71, // [71:71] is the sub-list for extension type_name
@@ -7176,7 +7224,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

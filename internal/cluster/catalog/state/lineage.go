@@ -111,12 +111,14 @@ func (t *txn) hashBefore(epoch uint64) (hash uint64, found bool) {
 	if hash, known := t.hashes[epoch]; known {
 		return hash, true
 	}
-	next := &wire.Update{}
-	if !t.get(in(tableUpdate).epoch(epoch+1), next) {
+	next, found := t.bytes(in(tableUpdate).epoch(epoch + 1))
+	if !found {
 		return 0, false
 	}
-	t.hashes[epoch] = next.Parent
-	return next.Parent, true
+	header := &wire.UpdateParent{}
+	t.decode(next, header)
+	t.hashes[epoch] = header.Parent
+	return header.Parent, true
 }
 
 // passedThrough reports whether the log is known to have had an entry before this one.

@@ -197,7 +197,7 @@ func (v *View) PendingPushes() int {
 // ResultOf returns the result of a command that was applied lately, or else nil.
 func (v *View) ResultOf(id []byte) *wire.Result {
 	result := &wire.Result{}
-	if !v.get(in(tableResult).raw(id), result) {
+	if !v.get(resultKey(id), result) {
 		return nil
 	}
 	return result

@@ -19,6 +19,9 @@ const now = math.MaxUint64
 func repoKey(id uint32) key   { return in(tableRepo).id(id) }
 func nameKey(name string) key { return in(tableName).text(strings.ToLower(name)) }
 
+// ownerKey takes a name in lower case.
+func ownerKey(owner string) key { return in(tableOwner).text(owner) }
+
 // OwnerOf returns the first part of a repository's name, in lower case.
 func OwnerOf(repo string) string {
 	owner, _, _ := strings.Cut(strings.ToLower(repo), "/")
@@ -65,7 +68,7 @@ func (v *View) repoID(name string) uint32        { return readID(v.at(v.keyOfNam
 func (v *View) repoNamed(name string) *wire.Repo { return v.Repo(v.repoID(name), now) }
 
 func (v *View) ownerID(owner string) uint32 {
-	value, _ := v.bytes(in(tableOwner).text(strings.ToLower(owner)))
+	value, _ := v.bytes(ownerKey(strings.ToLower(owner)))
 	return readID(value)
 }
 
@@ -80,6 +83,7 @@ func (t *txn) setRepoRow(id uint32, value []byte) {
 func (t *txn) create(name string) *wire.Repo {
 	t.meta.LastRepo++
 	t.meta.Repos++
+	t.learnAbsent(repoKey(t.meta.LastRepo))
 	t.setVersion(nameKey(name), idBytes(t.meta.LastRepo))
 	return &wire.Repo{Id: t.meta.LastRepo, Name: name}
 }
@@ -231,7 +235,7 @@ func (t *txn) useOwner(repo *wire.Repo) uint32 {
 	owner := t.ownerID(ownerName)
 	if owner == 0 {
 		owner = t.newID(tableFreeOwner, &t.meta.LastOwner)
-		t.set(in(tableOwner).text(ownerName), idBytes(owner))
+		t.set(ownerKey(ownerName), idBytes(owner))
 	}
 	return owner
 }
@@ -248,7 +252,7 @@ func (t *txn) forgetOwner(buried key) {
 			// A read that began before this entry may still use the id. It fails once the horizon has passed it.
 			t.later(tableAtHorizon, choreSet, in(tableFreeOwner).id(id))
 		}
-		t.delete(in(tableOwner).text(owner))
+		t.delete(ownerKey(owner))
 	}
 }
 

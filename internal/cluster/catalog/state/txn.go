@@ -18,6 +18,8 @@ type txn struct {
 	View
 	pushes *pushes
 	floors map[uint32]uint64
+	// stored is the database without the entry's writes.
+	stored pebble.Reader
 	writes *pebble.Batch
 	// unread, if not nil, holds writes that the entry won't read back. Any other write of the same row overrides one.
 	unread    *pebble.Batch
@@ -58,7 +60,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists, mirrors: s.mirrors},
 		queued: map[byte][]byte{},
 		before: before, firstPlace: firstPlace(shortHash(m.meta)), hashes: map[uint64]uint64{},
-		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
+		pushes: &s.pushes, floors: s.floors, stored: s.db, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
 			Epoch:  entry.Epoch,
 			Hash:   binary.BigEndian.Uint64(entry.Hash[:]),
@@ -119,15 +121,19 @@ func (t *txn) finish() {
 // runCommands has each command judged, unless it is a retry of one that already was.
 func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) map[string]*wire.Result {
 	results := make(map[string]*wire.Result, len(t.batch.Commands))
+	takeRowsOfNext := t.readAhead()
 	for i, cmd := range t.batch.Commands {
+		takeRowsOfNext()
 		t.serial = i
 		results[string(cmd.Id)] = t.runCommand(cmd, judge)
 	}
 	return results
 }
 
+func resultKey(command []byte) key { return in(tableResult).raw(command) }
+
 func (t *txn) runCommand(cmd *wire.Command, judge func(*wire.Command, *wire.Result) *api.Error) *wire.Result {
-	result, k := &wire.Result{Epoch: t.meta.Epoch}, in(tableResult).raw(cmd.Id)
+	result, k := &wire.Result{Epoch: t.meta.Epoch}, resultKey(cmd.Id)
 	if t.get(k, result) {
 		return result
 	}
