@@ -1344,6 +1344,8 @@ type GetRepoResponse struct {
 	PendingBytes uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	// How many pushes a second a gateway may begin, so that the shards' backlog stays short.
 	PushRate float32 `protobuf:"fixed32,81,opt,name=push_rate,json=pushRate,proto3" json:"push_rate,omitempty"`
+	// The same, for a gateway whose line of pushes has long been waiting for the shards.
+	FloodRate float32 `protobuf:"fixed32,82,opt,name=flood_rate,json=floodRate,proto3" json:"flood_rate,omitempty"`
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
@@ -1458,6 +1460,13 @@ func (x *GetRepoResponse) GetPendingBytes() uint64 {
 func (x *GetRepoResponse) GetPushRate() float32 {
 	if x != nil {
 		return x.PushRate
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetFloodRate() float32 {
+	if x != nil {
+		return x.FloodRate
 	}
 	return 0
 }
@@ -5084,7 +5093,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\x9d\x05\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xbc\x05\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5097,7 +5106,9 @@ const file_cluster_proto_rawDesc = "" +
 	"lagSeconds\x12+\n" +
 	"\bmirrored\x18\x96\x01 \x01(\v2\x0e.spur.MirroredR\bmirrored\x12#\n" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x1b\n" +
-	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x18\n" +
+	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x1d\n" +
+	"\n" +
+	"flood_rate\x18R \x01(\x02R\tfloodRate\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
 	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x12\"\n" +

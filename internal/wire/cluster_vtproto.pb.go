@@ -1266,6 +1266,14 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.FloodRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FloodRate))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x95
+	}
 	if m.PushRate != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.PushRate))))
@@ -5251,6 +5259,9 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PushRate != 0 {
+		n += 6
+	}
+	if m.FloodRate != 0 {
 		n += 6
 	}
 	if m.Hash != 0 {
@@ -9754,6 +9765,17 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.PushRate = float32(math.Float32frombits(v))
+		case 82:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloodRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.FloodRate = float32(math.Float32frombits(v))
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)

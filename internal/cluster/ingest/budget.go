@@ -4,12 +4,14 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 	// leastRate pushes a second begin whatever the shards' backlog. So a person's push waits little behind an import,
 	// and the gateway soon hears of a higher rate. It goes by firstRate until it has heard any.
 	leastRate, firstRate = 10, 1000
+	// A line that the shards have held up is a flood's if it hasn't gone floodAfter later.
+	floodAfter = time.Second
 )
 
 // budget is all that the pushes of one gateway share. A push passes through it in this order.
@@ -63,6 +67,9 @@ type budget struct {
 	// guests is for the parts that other gateways send. Those never wait for it.
 	guests *pool
 	cores  *cores
+	// inLine counts the pushes that wait for a turn. heldSince is when the shards first held those up, or nil if they haven't since there were none.
+	inLine    atomic.Int32
+	heldSince atomic.Pointer[time.Time]
 }
 
 func newBudget(awaitIdle func(), awaitSearches func(context.Context) error) *budget {
@@ -97,10 +104,12 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (turn, error) {
 	defer observe(inLine, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
+	b.inLine.Add(1)
+	defer b.leaveLine()
 	first := b.line.claim(who)
 	defer first.end()
 	mayBegin := first.take(ctx, 1) &&
-		holdLine(ctx, forShards, b.starts.Wait) &&
+		holdLine(ctx, forShards, b.awaitShards) &&
 		holdLine(ctx, forSearches, b.awaitSearches) &&
 		holdLine(ctx, forCores, b.takeTurn)
 	if !mayBegin {
@@ -108,6 +117,25 @@ func (b *budget) awaitTurn(ctx context.Context, who party) (turn, error) {
 	}
 	release := sync.OnceFunc(func() { <-b.turns })
 	return turn{time.AfterFunc(longestTurn, release), release}, nil
+}
+
+// awaitShards is the wait of the first in line.
+func (b *budget) awaitShards(ctx context.Context) error {
+	if b.starts.Tokens() < 1 {
+		b.heldSince.CompareAndSwap(nil, new(time.Now()))
+	}
+	return b.starts.Wait(ctx)
+}
+
+func (b *budget) isFlooded() bool {
+	since := b.heldSince.Load()
+	return since != nil && time.Since(*since) > floodAfter
+}
+
+func (b *budget) leaveLine() {
+	if b.inLine.Add(-1) == 0 {
+		b.heldSince.Store(nil)
+	}
 }
 
 func (b *budget) takeTurn(ctx context.Context) error {
@@ -129,9 +157,12 @@ func (b *budget) awaitChunkTurn(ctx context.Context) error {
 	return nil
 }
 
-// followRate takes the catalog's GetRepoResponse.push_rate. A second's worth may begin at once.
-func (b *budget) followRate(perSecond float32) {
-	limit := max(leastRate, perSecond)
+// followRate takes the catalog's rates. A second's worth may begin at once.
+func (b *budget) followRate(state *wire.GetRepoResponse) {
+	limit := max(leastRate, state.PushRate)
+	if b.isFlooded() {
+		limit = max(leastRate, state.FloodRate)
+	}
 	b.starts.SetLimit(rate.Limit(limit))
 	b.starts.SetBurst(int(limit))
 }

@@ -160,7 +160,7 @@ func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, he
 	if err != nil {
 		return nil, err
 	}
-	in.budget.followRate(before.PushRate)
+	in.budget.followRate(before)
 	p, err := in.newPush(sender, header, before)
 	if err != nil {
 		return nil, err

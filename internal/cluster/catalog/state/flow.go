@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -20,6 +21,8 @@ const (
 	spareWorkPerShard = 256 << 10
 	// A push that has been pending for stuckAfter waits for one shard that is in trouble, or is huge. Holding others back wouldn't help it.
 	stuckAfter = 10 * time.Second
+	// In a flood the window is floodWindow more than the shortest lag of the last lagMemory. That keeps a third of a second's work waiting.
+	floodWindow, lagMemory = 1300 * time.Millisecond, 30 * time.Second
 )
 
 // flow bounds the backlog of pushes that shards have yet to index, by telling gateways how many may begin each second.
@@ -32,13 +35,24 @@ const (
 // the present one. When they don't, it settles at theirs, with a backlog of four seconds and the spare.
 // Each gateway may use all of it, since the load may be on one alone. Together they overshoot only until their pushes have landed.
 //
+// Such a backlog spares pushes a wait when shards stall. But once a gateway's line stands, as in a flood, they wait anyway, and it only delays those
+// that pass the line. So that gateway goes by a lower rate, whose backlog is just enough to keep the shards at work.
+//
 // It is no part of the state that is stored: a catalog that starts has a rate within seconds.
 type flow struct {
 	// settled holds the pushes of the last flowWindow, oldest first.
 	settled []settledPush
 	// work is that of all pushes that were ever settled. Only differences of it count, so it may wrap around.
 	work uint64
+	// lags has one for each second of the last lagMemory in which a push was settled, oldest first.
+	lags []lagOfSecond
 }
+
+// lagOfSecond sums the times that some pushes were pending.
+type lagOfSecond struct{ second, totalUs, pushes uint64 }
+
+// pushRates are how many pushes a second a gateway may begin.
+type pushRates struct{ usual, inFlood float64 }
 
 // settledPush has the log's age as a push was settled, and flow.work just before.
 type settledPush struct{ ageUs, workBefore uint64 }
@@ -50,10 +64,29 @@ func workOf(push *Pending) uint64 {
 func (f *flow) noteSettled(push *Pending, ageUs uint64) {
 	f.settled = append(f.settled, settledPush{ageUs, f.work})
 	f.work += workOf(push)
+	if len(push.Shards) == 0 {
+		return
+	}
+	if second := ageUs / 1e6; len(f.lags) == 0 || f.lags[len(f.lags)-1].second != second {
+		f.lags = append(f.lags, lagOfSecond{second: second})
+	}
+	last := &f.lags[len(f.lags)-1]
+	last.totalUs += ageUs - push.AcceptedAgeUs
+	last.pushes++
 }
 
-// rate returns how many pushes a second may begin, when the log has some age.
-func (f *flow) rate(pending map[uint64]*Pending, shards int, ageUs uint64) float64 {
+// shortestLag returns the mean of the best second, which had the least queueing in it.
+func (f *flow) shortestLag(ageUs uint64) time.Duration {
+	f.lags = slices.DeleteFunc(f.lags, func(l lagOfSecond) bool { return time.Duration(ageUs/1e6-l.second)*time.Second > lagMemory })
+	shortest := flowWindow
+	for _, l := range f.lags {
+		shortest = min(shortest, time.Duration(l.totalUs/l.pushes)*time.Microsecond)
+	}
+	return shortest
+}
+
+// rates returns those that hold when the log has some age.
+func (f *flow) rates(pending map[uint64]*Pending, shards int, ageUs uint64) pushRates {
 	since := func(thenUs uint64) time.Duration { return time.Duration(ageUs-thenUs) * time.Microsecond }
 	settledWithin := func(span time.Duration) []settledPush {
 		first := sort.Search(len(f.settled), func(i int) bool { return since(f.settled[i].ageUs) <= span })
@@ -70,10 +103,15 @@ func (f *flow) rate(pending map[uint64]*Pending, shards int, ageUs uint64) float
 		}
 	}
 	inWindow := f.workSince(f.settled)
-	atPresentSpeed := f.workSince(settledWithin(busyFor)) * flowWindow.Seconds() / busyFor.Seconds()
-	bound := max(inWindow, atPresentSpeed) + float64(max(spareWork, shards*spareWorkPerShard))
+	speed := max(inWindow/flowWindow.Seconds(), f.workSince(settledWithin(busyFor))/busyFor.Seconds())
 	usualWork := max(sliceWork, (inWindow+float64(backlog))/float64(max(1, pushes)))
-	return max(0, bound-float64(backlog)) / usualWork
+	rateUnder := func(bound float64) float64 { return max(0, bound-float64(backlog)) / usualWork }
+	wideSpare := float64(shards * spareWorkPerShard)
+	shortWindow := min(flowWindow, floodWindow+f.shortestLag(ageUs))
+	return pushRates{
+		usual:   rateUnder(speed*flowWindow.Seconds() + max(spareWork, wideSpare)),
+		inFlood: rateUnder(max(spareWork, speed*shortWindow.Seconds()+wideSpare)),
+	}
 }
 
 // workSince returns the work of the last pushes that were settled.

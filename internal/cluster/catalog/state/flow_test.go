@@ -12,6 +12,11 @@ import (
 // playFlow offers pushes without end to shards that index so many a second. Every stuckEvery-th is never published.
 // It returns the rate of the last 10 of 30 seconds, and the longest wait of a push.
 func playFlow(capacity float64, stuckEvery uint64) (rate float64, longest time.Duration) {
+	return playAt(func(r pushRates) float64 { return r.usual }, 0, capacity, stuckEvery)
+}
+
+// playAt is playFlow by one of the rates, for shards that take some time over a push however few they have.
+func playAt(chosen func(pushRates) float64, leastLag time.Duration, capacity float64, stuckEvery uint64) (rate float64, longest time.Duration) {
 	const step = 20 * time.Millisecond
 	var f flow
 	pending := map[uint64]*Pending{}
@@ -19,11 +24,14 @@ func playFlow(capacity float64, stuckEvery uint64) (rate float64, longest time.D
 	var mayBegin, mayEnd float64
 	for now := time.Duration(0); now < 30*time.Second; now += step {
 		ageUs := uint64(now.Microseconds())
-		for mayBegin += f.rate(pending, 16, ageUs) * step.Seconds(); mayBegin >= 1; mayBegin-- {
+		for mayBegin += chosen(f.rates(pending, 16, ageUs)) * step.Seconds(); mayBegin >= 1; mayBegin-- {
 			accepted++
 			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 5)}
 		}
 		for mayEnd = min(mayEnd, 1) + capacity*step.Seconds(); mayEnd >= 1 && published < accepted; mayEnd-- {
+			if ageUs-pending[published+1].AcceptedAgeUs < uint64(leastLag.Microseconds()) {
+				break
+			}
 			published++
 			if published%stuckEvery == 0 {
 				continue
@@ -47,6 +55,16 @@ func TestPushesAreAdmittedAsFastAsShardsIndexThemAndNoFaster(t *testing.T) {
 	}
 }
 
+func TestAFloodsRateKeepsTheShardsAtWorkWithAShortBacklog(t *testing.T) {
+	for _, capacity := range []float64{150, 3000} {
+		for _, leastLag := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
+			rate, longest := playAt(func(r pushRates) float64 { return r.inFlood }, leastLag, capacity, 1<<60)
+			require.InEpsilon(t, capacity, rate, 0.02, leastLag)
+			require.Less(t, longest, leastLag+1500*time.Millisecond, capacity)
+		}
+	}
+}
+
 func TestPushesThatAreStuckOnOneShardDoNotHoldTheOthersBack(t *testing.T) {
 	rate, _ := playFlow(500, 10)
 	require.InEpsilon(t, 450, rate, 0.01)
@@ -61,7 +79,7 @@ func longestInLine(lag func(accepted time.Duration) time.Duration) (longest time
 	var mayBegin float64
 	for now := time.Duration(0); now < 30*time.Second; now += step {
 		ageUs := uint64(now.Microseconds())
-		rate := f.rate(pending, 48, ageUs)
+		rate := f.rates(pending, 48, ageUs).usual
 		for mayBegin = min(mayBegin+rate*step.Seconds(), rate); mayBegin >= 1 && time.Duration(accepted)*apart <= now; mayBegin-- {
 			longest = max(longest, now-time.Duration(accepted)*apart)
 			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 7)}

@@ -29,7 +29,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
 	resp.Hash, resp.HeadHash = v.Hash(epoch), shortHash(v.meta)
-	resp.PushRate, resp.StoreMarker = float32(v.pushRate), v.meta.StoreMarker
+	resp.PushRate, resp.FloodRate, resp.StoreMarker = float32(v.pushRates.usual), float32(v.pushRates.inFlood), v.meta.StoreMarker
 	s := v.newScope(who, epoch, v.meta.Epoch)
 	if parent, ref := api.SplitLongName(req.Name); ref != "" {
 		s.addParent(parent, resp)

@@ -21,11 +21,10 @@ const keptChanges = 4096
 // moment is all that is kept in memory about one epoch. It never changes, so
 // readers and Apply don't wait for each other.
 type moment struct {
-	meta    *wire.Meta
-	layout  *wire.Map
-	backlog backlog
-	// pushRate is that of flow.
-	pushRate float64
+	meta      *wire.Meta
+	layout    *wire.Map
+	backlog   backlog
+	pushRates pushRates
 	// embargoes and refilings run from the snapshot horizon on.
 	embargoes embargoes
 	refilings refilings
@@ -62,7 +61,7 @@ func (e *edition) release() {
 func (s *State) issue(m moment) {
 	m.backlog, m.issued = s.pushes.backlog, time.Now()
 	m.backlog.byRepo = maps.Clone(m.backlog.byRepo)
-	m.pushRate = s.pushes.flow.rate(s.pushes.bySeq, m.meta.Cluster.Serving().Len(), m.meta.AgeUs)
+	m.pushRates = s.pushes.flow.rates(s.pushes.bySeq, m.meta.Cluster.Serving().Len(), m.meta.AgeUs)
 	if extra := len(m.changes) - keptChanges; extra > 0 {
 		m.changes, m.changesAfter = m.changes[extra:], m.changes[extra-1].epoch
 	}
