@@ -72,7 +72,23 @@ We had a shard process stage first the pushes of owners who have no other waitin
 Timing each slice showed that the backlog lay inside the lane: 40 slices of ten pushes each took turns on two cores. So the second (9c2652fe) also staged the others' pushes last in their slice, and only a few at once.
 
 **Both were reverted.** In three runs on idle cores, a person's slowest push during the flood took 4.9 to 6.9 s, against 5.6 and 7.0 in two of 42a7b6e1. And the line then drained at 107 to 146 pushes a second, against 159 and 164.
-A flood has so many owners that its pushes probably pass for a person's too often. The gateway knows better who is crowded, but would have to say so in the log. The goal of 2 s is still missed.
+A flood has so many owners that its pushes probably pass for a person's too often. The gateway knows better who is crowded, but would have to say so in the log. The goal of 2 s was still missed.
+
+## A short backlog in a flood
+
+The five seconds of backlog spare pushes a wait when shards stall. In a flood they wait in line anyway, so the backlog only delays those that pass the line.
+A gateway whose line has stood for a second now goes by a second rate. Its window is 1.3 s more than the best second's lag of the last 30. So shards whose own lag is long still get out of it, which was the objection above. Each shard adds 4 ms, which came after the runs below, so that a wide cluster's import keeps its five seconds.
+An owner that is new in line also has its first turn ahead of the flood's 300, a round of which had taken over 5 s. Both rows below have that, and it wasn't timed alone.
+
+Each row is six runs of `test/floods/run … cluster`, two at a time on an idle machine:
+
+| | A person's push is searchable 5 to 10 s after the flood: median; worst | During it, at worst | Search p99 during it | Pushes acknowledged in 25 s |
+|---|---|---|---|---|
+| One rate | 1.4 to 5.2 s; 4.0 to 5.2 s | 6.2 to 11.8 s | 109 to 253 ms | 2,953 to 4,216 |
+| **Two** | 0.2 to 0.4 s; 0.4 to 5.1 s | 1.5 to 6.2 s | 96 to 192 ms | 3,087 to 3,752 |
+
+The first row's medians are mostly of one push, since the five people were all still waiting. Its count includes about four seconds of pushes that weren't yet searchable.
+**The worst push met the goal of 2 s in only two runs of six.** We suspect the push that has to index a full buffer for all the others, and didn't confirm that. In a flood of minutes the best lag has queueing in it too, so the window creeps up by 0.3 s every 30.
 
 ## A returning twin
 

@@ -164,6 +164,26 @@ func TestPushesBeginAtTheCatalogsRateAndNeverStop(t *testing.T) {
 	}
 }
 
+func TestOnlyALineThatStandsGoesByTheRateForFloods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usual, inFlood = 100, 20
+		c := newCluster(t)
+		c.pushRate, c.floodRate = usual, inFlood
+		c.must(repoNumber(0), inline("a", "1"))
+		var pushes sync.WaitGroup
+		for i := range 4 * usual {
+			pushes.Go(func() { _, _ = c.Push(t.Context(), Sender{}, body(repoNumber(1+i), inline("a", "1")), "", false) })
+		}
+		time.Sleep(floodAfter / 2)
+		assert.EqualValues(t, usual, c.budget.starts.Limit())
+		time.Sleep(floodAfter)
+		assert.EqualValues(t, inFlood, c.budget.starts.Limit())
+		pushes.Wait()
+		c.must(full("c1"), inline("a", "1"))
+		require.EqualValues(t, usual, c.budget.starts.Limit())
+	})
+}
+
 func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)

@@ -11,10 +11,10 @@ func TestANewOwnerPassesAFloodsOwnersButNeverStarvesThem(t *testing.T) {
 	const owners = 300
 	var line rotation
 	flood, person := &request{amount: 1}, &request{amount: 2}
-	for i := range 3 * owners {
+	for i := range 5 * owners {
 		line.add(flood, fmt.Sprint("flooded", i%owners))
 	}
-	for range owners {
+	for range 2 * owners {
 		line.next()
 	}
 	served := map[*request]int{}

@@ -23,6 +23,8 @@ const (
 	stuckAfter = 10 * time.Second
 	// In a flood the window is floodWindow more than the shortest lag of the last lagMemory. That keeps a third of a second's work waiting.
 	floodWindow, lagMemory = 1300 * time.Millisecond, 30 * time.Second
+	// Each shard adds windowPerShard. Among many, some are always busy with a merge, and the others need work meanwhile.
+	windowPerShard = 4 * time.Millisecond
 )
 
 // flow bounds the backlog of pushes that shards have yet to index, by telling gateways how many may begin each second.
@@ -107,7 +109,7 @@ func (f *flow) rates(pending map[uint64]*Pending, shards int, ageUs uint64) push
 	usualWork := max(sliceWork, (inWindow+float64(backlog))/float64(max(1, pushes)))
 	rateUnder := func(bound float64) float64 { return max(0, bound-float64(backlog)) / usualWork }
 	wideSpare := float64(shards * spareWorkPerShard)
-	shortWindow := min(flowWindow, floodWindow+f.shortestLag(ageUs))
+	shortWindow := min(flowWindow, floodWindow+f.shortestLag(ageUs)+time.Duration(shards)*windowPerShard)
 	return pushRates{
 		usual:   rateUnder(speed*flowWindow.Seconds() + max(spareWork, wideSpare)),
 		inFlood: rateUnder(max(spareWork, speed*shortWindow.Seconds()+wideSpare)),
