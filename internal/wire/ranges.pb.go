@@ -23,6 +23,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OwnerState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago a shard process last answered one of its calls.
+	QuietUs       uint64 `protobuf:"varint,1,opt,name=quiet_us,json=quietUs,proto3" json:"quiet_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerState) Reset() {
+	*x = OwnerState{}
+	mi := &file_ranges_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerState) ProtoMessage() {}
+
+func (x *OwnerState) ProtoReflect() protoreflect.Message {
+	mi := &file_ranges_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerState.ProtoReflect.Descriptor instead.
+func (*OwnerState) Descriptor() ([]byte, []int) {
+	return file_ranges_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *OwnerState) GetQuietUs() uint64 {
+	if x != nil {
+		return x.QuietUs
+	}
+	return 0
+}
+
 type SearchPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has the part's shards, and the whole search's limits.
@@ -35,7 +80,7 @@ type SearchPart struct {
 
 func (x *SearchPart) Reset() {
 	*x = SearchPart{}
-	mi := &file_ranges_proto_msgTypes[0]
+	mi := &file_ranges_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +92,7 @@ func (x *SearchPart) String() string {
 func (*SearchPart) ProtoMessage() {}
 
 func (x *SearchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[0]
+	mi := &file_ranges_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +105,7 @@ func (x *SearchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchPart.ProtoReflect.Descriptor instead.
 func (*SearchPart) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{0}
+	return file_ranges_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SearchPart) GetRequest() *SearchRequest {
@@ -100,7 +145,7 @@ type PartScans struct {
 
 func (x *PartScans) Reset() {
 	*x = PartScans{}
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +157,7 @@ func (x *PartScans) String() string {
 func (*PartScans) ProtoMessage() {}
 
 func (x *PartScans) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +170,7 @@ func (x *PartScans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartScans.ProtoReflect.Descriptor instead.
 func (*PartScans) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{1}
+	return file_ranges_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PartScans) GetAnswered() []uint32 {
@@ -203,7 +248,7 @@ type Loads struct {
 
 func (x *Loads) Reset() {
 	*x = Loads{}
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +260,7 @@ func (x *Loads) String() string {
 func (*Loads) ProtoMessage() {}
 
 func (x *Loads) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +273,7 @@ func (x *Loads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loads.ProtoReflect.Descriptor instead.
 func (*Loads) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{2}
+	return file_ranges_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Loads) GetCores() float64 {
@@ -256,7 +301,10 @@ var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"Z\n" +
+	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"'\n" +
+	"\n" +
+	"OwnerState\x12\x19\n" +
+	"\bquiet_us\x18\x01 \x01(\x04R\aquietUs\"Z\n" +
 	"\n" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
@@ -277,12 +325,12 @@ const file_ranges_proto_rawDesc = "" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
 	"\x0efront_waits_us\x18\x02 \x03(\x04R\ffrontWaitsUs\x12&\n" +
-	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\xbe\x01\n" +
+	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\xc3\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
-	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x12 \n" +
-	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.EmptyB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x12%\n" +
+	"\x04Ping\x12\v.spur.Empty\x1a\x10.spur.OwnerStateB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_ranges_proto_rawDescOnce sync.Once
@@ -296,36 +344,37 @@ func file_ranges_proto_rawDescGZIP() []byte {
 	return file_ranges_proto_rawDescData
 }
 
-var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ranges_proto_goTypes = []any{
-	(*SearchPart)(nil),     // 0: spur.SearchPart
-	(*PartScans)(nil),      // 1: spur.PartScans
-	(*Loads)(nil),          // 2: spur.Loads
-	(*SearchRequest)(nil),  // 3: spur.SearchRequest
-	(*SearchResponse)(nil), // 4: spur.SearchResponse
-	(*CountRequest)(nil),   // 5: spur.CountRequest
-	(*LookupRequest)(nil),  // 6: spur.LookupRequest
-	(*Empty)(nil),          // 7: spur.Empty
-	(*CountResponse)(nil),  // 8: spur.CountResponse
-	(*LookupResponse)(nil), // 9: spur.LookupResponse
+	(*OwnerState)(nil),     // 0: spur.OwnerState
+	(*SearchPart)(nil),     // 1: spur.SearchPart
+	(*PartScans)(nil),      // 2: spur.PartScans
+	(*Loads)(nil),          // 3: spur.Loads
+	(*SearchRequest)(nil),  // 4: spur.SearchRequest
+	(*SearchResponse)(nil), // 5: spur.SearchResponse
+	(*CountRequest)(nil),   // 6: spur.CountRequest
+	(*LookupRequest)(nil),  // 7: spur.LookupRequest
+	(*Empty)(nil),          // 8: spur.Empty
+	(*CountResponse)(nil),  // 9: spur.CountResponse
+	(*LookupResponse)(nil), // 10: spur.LookupResponse
 }
 var file_ranges_proto_depIdxs = []int32{
-	3, // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
-	4, // 1: spur.PartScans.scans:type_name -> spur.SearchResponse
-	2, // 2: spur.PartScans.loads:type_name -> spur.Loads
-	0, // 3: spur.Ranges.Search:input_type -> spur.SearchPart
-	5, // 4: spur.Ranges.Count:input_type -> spur.CountRequest
-	6, // 5: spur.Ranges.Lookup:input_type -> spur.LookupRequest
-	7, // 6: spur.Ranges.Ping:input_type -> spur.Empty
-	1, // 7: spur.Ranges.Search:output_type -> spur.PartScans
-	8, // 8: spur.Ranges.Count:output_type -> spur.CountResponse
-	9, // 9: spur.Ranges.Lookup:output_type -> spur.LookupResponse
-	7, // 10: spur.Ranges.Ping:output_type -> spur.Empty
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
+	5,  // 1: spur.PartScans.scans:type_name -> spur.SearchResponse
+	3,  // 2: spur.PartScans.loads:type_name -> spur.Loads
+	1,  // 3: spur.Ranges.Search:input_type -> spur.SearchPart
+	6,  // 4: spur.Ranges.Count:input_type -> spur.CountRequest
+	7,  // 5: spur.Ranges.Lookup:input_type -> spur.LookupRequest
+	8,  // 6: spur.Ranges.Ping:input_type -> spur.Empty
+	2,  // 7: spur.Ranges.Search:output_type -> spur.PartScans
+	9,  // 8: spur.Ranges.Count:output_type -> spur.CountResponse
+	10, // 9: spur.Ranges.Lookup:output_type -> spur.LookupResponse
+	0,  // 10: spur.Ranges.Ping:output_type -> spur.OwnerState
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ranges_proto_init() }
@@ -341,7 +390,7 @@ func file_ranges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ranges_proto_rawDesc), len(file_ranges_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,7 +36,7 @@ type RangesClient interface {
 	Search(ctx context.Context, in *SearchPart, opts ...grpc.CallOption) (*PartScans, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
-	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OwnerState, error)
 }
 
 type rangesClient struct {
@@ -77,9 +77,9 @@ func (c *rangesClient) Lookup(ctx context.Context, in *LookupRequest, opts ...gr
 	return out, nil
 }
 
-func (c *rangesClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *rangesClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OwnerState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(OwnerState)
 	err := c.cc.Invoke(ctx, Ranges_Ping_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ type RangesServer interface {
 	Search(context.Context, *SearchPart) (*PartScans, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
-	Ping(context.Context, *Empty) (*Empty, error)
+	Ping(context.Context, *Empty) (*OwnerState, error)
 	mustEmbedUnimplementedRangesServer()
 }
 
@@ -116,7 +116,7 @@ func (UnimplementedRangesServer) Count(context.Context, *CountRequest) (*CountRe
 func (UnimplementedRangesServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
 }
-func (UnimplementedRangesServer) Ping(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedRangesServer) Ping(context.Context, *Empty) (*OwnerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedRangesServer) mustEmbedUnimplementedRangesServer() {}

@@ -11,9 +11,15 @@ const (
 	// leastRatePerCore is less than a core can do in the widest cluster. A gateway with over ownCores likely shares them with other roles.
 	leastRatePerCore, ownCores = 30, 4
 
-	// Shards are overloaded once a request has waited toleratedWait in the median process, for shardsLasting. The slowest
-	// process then takes a few times as long, which still leaves a search of several rounds within the default timeout.
-	toleratedWait, shardsLasting = 100 * time.Millisecond, 300 * time.Millisecond
+	// leastGatewaysRate is twice the peak. Each gateway works on all of their searches, so many together have no higher least rate than that.
+	leastGatewaysRate = 800
+
+	// Shards are overloaded once, for shardsLasting, requests have waited toleratedWait in one process of twenty, or
+	// busiestFactor times that in any. A search waits for the slowest, and machines differ, so the median process may have no wait at all.
+	// A call takes a few such waits, which still leaves a search of two rounds within the default timeout.
+	toleratedWait, busiestFactor, shardsLasting = 75 * time.Millisecond, 3, 300 * time.Millisecond
+	// The busiest process answers only some searches in time. So its wait is remembered, and halves in each longestFades.
+	longestFades = 150 * time.Millisecond
 	// leastClusterRate is a fifth of what a pair of full replicas can do. The gateways share it.
 	leastClusterRate = 60
 	// reportLasts outlasts a round of the default timeout. Shards that are too busy to answer report nothing.
@@ -36,9 +42,9 @@ const (
 type intake struct {
 	// delay is the wait for the gateways' cores. It is nil for a queue that has no such bound.
 	delay func() time.Duration
-	// shardsWait is that for the shards' cores, as of reported.
-	shardsWait time.Duration
-	reported   time.Time
+	// These are the waits for the shards' cores, as of reported.
+	busierWait, longestWait time.Duration
+	reported                time.Time
 
 	byGateways, byShards throttle
 	// pushes give way first. No search is held back for the gateways' sake until they have.
@@ -47,10 +53,12 @@ type intake struct {
 
 func newIntake() intake {
 	return intake{
-		byGateways: throttle{tolerated: toleratedDelay, leastRate: float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0)))},
+		byGateways: throttle{tolerated: toleratedDelay, leastRate: leastOwnRate()},
 		byShards:   throttle{tolerated: toleratedWait, lasting: shardsLasting, leastRate: leastClusterRate},
 	}
 }
+
+func leastOwnRate() float64 { return float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0))) }
 
 // Watch has the queue hold new searches back in an overload. delay says how long work waits for the gateways' cores. Call it before any other method.
 func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
@@ -59,7 +67,21 @@ func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
 func (q *Queue) CountGateways(gateways int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.intake.byShards.leastRate = leastClusterRate / float64(max(1, gateways))
+	share := 1 / float64(max(1, gateways))
+	q.intake.byGateways.leastRate = min(leastOwnRate(), leastGatewaysRate*share)
+	q.intake.byShards.leastRate = leastClusterRate * share
+}
+
+func (in *intake) report(load Load, now time.Time) {
+	faded := time.Duration(float64(in.longestWait) / growth(now.Sub(in.reported), longestFades))
+	in.busierWait, in.longestWait, in.reported = load.BusierWait, max(faded, load.LongestWait), now
+}
+
+func (in *intake) shardsWait(now time.Time) time.Duration {
+	if now.Sub(in.reported) > reportLasts {
+		return 0
+	}
+	return max(in.busierWait, in.longestWait/busiestFactor)
 }
 
 func (in *intake) hasTurn(now time.Time) bool {
@@ -82,10 +104,7 @@ func (in *intake) observe(now time.Time) {
 			in.byGateways.adjust(step, now)
 		}
 	}
-	if now.Sub(in.reported) > reportLasts {
-		in.shardsWait = 0
-	}
-	if step, hasEnded := in.byShards.observe(in.shardsWait, now); hasEnded {
+	if step, hasEnded := in.byShards.observe(in.shardsWait(now), now); hasEnded {
 		in.byShards.adjust(step, now)
 	}
 }

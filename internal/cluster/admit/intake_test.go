@@ -53,7 +53,7 @@ func (g *modelGateway) search(t *testing.T, caller Caller) error {
 		if g.shards != nil {
 			wait := g.shards.book(time.Second / capacity)
 			time.Sleep(wait)
-			g.queue.Report(Load{Cores: 1000, FrontWait: wait})
+			g.queue.Report(Load{Cores: 1000, BusierWait: wait})
 		}
 		ticket.Leave()
 	}
@@ -142,6 +142,19 @@ func TestManyGatewaysLetFullShardsDeliverTheirCapacity(t *testing.T) {
 			require.Greater(t, len(inTime), capacity*seconds*7/10)
 		})
 	}
+}
+
+func TestOneProcessOverloadsTheShardsOnlyByALongWaitThatItKeepsReporting(t *testing.T) {
+	in, now := newIntake(), time.Now()
+	isOverloaded := func(after, longestWait time.Duration) bool {
+		now = now.Add(after)
+		in.report(Load{LongestWait: longestWait}, now)
+		return in.shardsWait(now) > toleratedWait
+	}
+	require.False(t, isOverloaded(0, 2*toleratedWait))
+	require.True(t, isOverloaded(0, 10*toleratedWait))
+	require.True(t, isOverloaded(longestFades, 0), "a search that it didn't answer")
+	require.False(t, isOverloaded(longestFades, 0))
 }
 
 func TestOneStallOfAllShardsRefusesNobody(t *testing.T) {

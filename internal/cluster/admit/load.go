@@ -23,6 +23,8 @@ type Load struct {
 	Cores float64
 	// FrontWait and BehindWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
 	FrontWait, BehindWait time.Duration
+	// BusierWait is the FrontWait that one process of twenty reaches, and LongestWait that of the busiest.
+	BusierWait, LongestWait time.Duration
 }
 
 // Report takes a load. A slow round trip lowers no limit, as the fault may be the network's.
@@ -34,7 +36,7 @@ func (q *Queue) Report(load Load) {
 	q.window.least = float64(q.policy.window())
 	q.wide.report(load.BehindWait, now)
 	q.window.report(load.BehindWait, now)
-	q.intake.shardsWait, q.intake.reported = load.FrontWait, now
+	q.intake.report(load, now)
 	q.frontWaits.add(load.FrontWait >= longWait, now)
 	q.behindWaits.add(load.BehindWait >= longWait, now)
 }

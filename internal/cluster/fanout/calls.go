@@ -107,6 +107,7 @@ func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 		if err == nil {
 			c.peer.serve()
+			s.lastAnswer.Store(int64(clock()))
 		}
 		s.inbox.put(c)
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,6 +38,9 @@ type Spread struct {
 	// that. Both are nil if Route needs no map.
 	mapped, mapOverdue chan struct{}
 	departures         departures
+	line               longestLine
+	// lastAnswer is the reading of clock at which a process last answered a call.
+	lastAnswer atomic.Int64
 }
 
 // awaitMap is hasMap, after a wait for the first map.

@@ -34,7 +34,7 @@ const (
 //
 // A state only orders a shard's replicas. A peer is asked in every state if no other has answered, since it
 // may be the catalog that is cut off. What lets a request stop waiting, and call a shard missing, is silence: the time
-// for which the peer has ignored this gateway's own ping. A ping asks for nothing, so a peer that is merely busy answers it.
+// for which the peer has ignored this gateway's own ping. A ping asks for nothing, so a peer with a long query answers it.
 //
 // Silence is counted in ticks and not read from a clock, so that it leaves out a time in which the
 // gateway itself was paused or starved. Nor does a tick count if the gateway hears no other peer either, unless
@@ -61,9 +61,6 @@ func (h *health) stateAt(now time.Duration) state {
 	}
 	return h.state
 }
-
-// seemsGone reports whether a request had better not count on the peer.
-func (h health) seemsGone() bool { return h.state == down || h.silence >= silentHedge }
 
 // hear takes any sign of life.
 func (h *health) hear(now time.Duration) {

@@ -51,9 +51,9 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if c.hedged || !c.needed() {
 			continue
 		}
-		overdue := s.lateAfter > 0 && took >= s.lateAfter
+		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := h.seemsGone() || overdue && (stuck || c.spendHedge())
+		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)
@@ -74,9 +74,30 @@ func (s *scatterer[Resp]) hedgeLate() {
 	hedgedCalls.Add(float64(len(s.inFlight) - before))
 }
 
-// spendHedge charges a hedge to the twin that would get most of the call's shards, and reports whether
-// its budget allowed that. With no twin left to ask, a hedge is only a ping, and is free.
-func (c *call) spendHedge() bool {
+// twin returns the peer that a hedge would ask for most of the call's shards, or nil if none is left.
+func (c *call) twin() *Peer {
 	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
-	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
+	if len(largest.untried) == 0 {
+		return nil
+	}
+	return largest.untried[0]
+}
+
+// lateAfterFor is lateAfter, unless both twins usually take longer than that. Hedges would then only lengthen
+// the lines that every search waits for, so the call is late only by their own standard.
+func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
+	twin := c.twin()
+	if twin == nil {
+		return s.lateAfter
+	}
+	if usual := min(c.peer.read().latency, twin.read().latency); usual > max(s.lateAfter, s.hedge) {
+		return longFactor * usual
+	}
+	return s.lateAfter
+}
+
+// spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
+func (c *call) spendHedge() bool {
+	twin := c.twin()
+	return twin == nil || twin.hedges.Spend(savedHedges)
 }

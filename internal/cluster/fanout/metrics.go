@@ -11,10 +11,12 @@ var (
 	waitBuckets = prometheus.ExponentialBuckets(0.000125, math.Sqrt2, 28)
 
 	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "spur_shard_call_seconds", Help: "The time of a search's call to one shard process: inside its handler, and outside, on the network and in queues.",
+		Name: "spur_shard_call_seconds", Help: "The time of a search's call to one shard process: inside its handler, and outside, on the network and in queues. " +
+			"queued is the part of that which the process says that requests wait for its cores.",
 		Buckets: waitBuckets,
 	}, []string{"where"})
 	insideSeconds, outsideSeconds = callSeconds.WithLabelValues("inside"), callSeconds.WithLabelValues("outside")
+	queuedSeconds                 = callSeconds.WithLabelValues("queued")
 
 	waitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "spur_fanout_wait_seconds",

@@ -20,8 +20,8 @@ type Route struct {
 	departure uint64
 }
 
-func (r *Route) seemsGone() bool {
-	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !peer.read().seemsGone() })
+func (r *Route) seemsGone(p Patience) bool {
+	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !p.seemsGone(peer.read()) })
 }
 
 // candidate is a replica, with all that decides its place in the order.

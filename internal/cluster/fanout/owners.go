@@ -54,6 +54,8 @@ type owner struct {
 	standing standing
 	// waited is how long work waited for its cores, as it said at the reading of clock in waitedAt.
 	waited, waitedAt atomic.Int64
+	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
+	lastAnswer atomic.Int64
 	// bypassesThis is what it last said of this gateway.
 	bypassesThis atomic.Bool
 }
@@ -86,7 +88,10 @@ func (o *Owners) ownerAt(address string) *owner {
 	}
 	added := &owner{address: address, client: o.dial(address)}
 	added.askNothing = func(ctx context.Context) error {
-		_, err := added.client.Ping(ctx, &wire.Empty{})
+		state, err := added.client.Ping(ctx, &wire.Empty{})
+		if err == nil {
+			added.lastAnswer.Store(int64(clock() - microseconds(state.QuietUs)))
+		}
 		return err
 	}
 	return added
@@ -226,10 +231,10 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || !mayShare || !o.hasMap() {
 		return d, false
 	}
-	routes := 0
+	routes, patience := 0, o.line.patience()
 	for route, run := range o.runs(shards) {
 		routes++
-		to, bypassed := r.ownerOf(route)
+		to, bypassed := r.ownerOf(route, patience)
 		d.portions = addTo(d.portions, to, run)
 		if bypassed != nil {
 			d.forgone = addTo(d.forgone, bypassed, run)
@@ -260,6 +265,7 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			hopSeconds.Observe((clock() - began - microseconds(scans.HandlerUs)).Seconds())
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
+			o.line.note(scans.Loads)
 			o.hearOpinion(to, scans.Bypassed)
 		}
 		return foundIn(scans), err

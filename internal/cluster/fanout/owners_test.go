@@ -60,6 +60,8 @@ type wideCluster struct {
 type wideProcess struct {
 	way
 	hasLists atomic.Bool
+	// works is how long a search takes it, besides the way, and saysWait the wait for its cores that it reports.
+	works, saysWait atomic.Int64
 }
 
 type wideGateway struct {
@@ -134,7 +136,11 @@ func (l processLink) Search(ctx context.Context, req *wire.SearchRequest, _ ...g
 	for _, shard := range req.Shards {
 		scan.Hits = append(scan.Hits, &wire.Hit{Key: []byte{byte(shard)}, File: &wire.File{}})
 	}
-	return &wire.Scans{Answered: req.Shards, List: []*wire.SearchResponse{scan}, Load: &wire.Load{}}, l.pass(ctx)
+	if works := l.to.works.Load(); works > 0 {
+		wait.Sleep(ctx, time.Duration(works))
+	}
+	load := &wire.Load{FrontWaitUs: uint64(time.Duration(l.to.saysWait.Load()).Microseconds())}
+	return &wire.Scans{Answered: req.Shards, List: []*wire.SearchResponse{scan}, Load: load}, l.pass(ctx)
 }
 
 func (l processLink) Count(ctx context.Context, req *wire.CountRequest, _ ...grpc.CallOption) (*wire.CountResponse, error) {
@@ -181,8 +187,11 @@ func (l gatewayLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...g
 	return l.to.server.Lookup(ctx, proto.CloneOf(req))
 }
 
-func (l gatewayLink) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.Empty, error) {
-	return &wire.Empty{}, l.to.in.pass(ctx)
+func (l gatewayLink) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.OwnerState, error) {
+	if err := l.to.in.pass(ctx); err != nil {
+		return nil, err
+	}
+	return l.to.server.Ping(ctx, nil)
 }
 
 // wideRound is all that a searcher learns from a round.

@@ -16,6 +16,8 @@ import (
 
 const (
 	pingTimeout = 5 * time.Second
+	// wantLasts lets a gateway that has a search a second keep count of a long silence.
+	wantLasts = time.Second
 	// logEvery keeps a failing peer to a line of the log now and then.
 	logEvery = 10 * time.Second
 )
@@ -122,7 +124,7 @@ func (m *monitor) pingWhileWanted() error {
 		began := clock()
 		err := m.sendPing()
 		timedOut := err != nil && clock()-began >= pingTimeout
-		isWanted := clock()-time.Duration(m.pingWanted.Load()) <= pingAfter
+		isWanted := clock()-time.Duration(m.pingWanted.Load()) <= wantLasts
 		if !timedOut || !isWanted || m.read().state != silent {
 			return err
 		}

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -14,8 +15,9 @@ const (
 	// ownersWayBack is how long before a part's deadline its owner answers with what it has. Shard processes have stopped by then.
 	ownersWayBack = WayBack / 2
 	// mostHeldShards bounds the shards of all parts that an owner has in flight. With four shards for each process, their calls
-	// and usual answers take about 100 MB. An owner has a tenth as many at five times the peak.
-	mostHeldShards = 64 << 10
+	// and usual answers take about 100 MB. A part that is refused is asked directly, with far more packets. So this holds
+	// all parts of five times the peak, even if each takes its whole time.
+	mostHeldShards = 256 << 10
 )
 
 var errOwnerIsFull = status.Error(codes.ResourceExhausted, "this gateway has too many parts of other gateways' searches")
@@ -106,6 +108,7 @@ func (s *RangeServer) Lookup(ctx context.Context, req *wire.LookupRequest) (*wir
 }
 
 // Ping implements wire.RangesServer.
-func (s *RangeServer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) {
-	return &wire.Empty{}, nil
+func (s *RangeServer) Ping(context.Context, *wire.Empty) (*wire.OwnerState, error) {
+	quiet := clock() - time.Duration(s.spread.lastAnswer.Load())
+	return &wire.OwnerState{QuietUs: uint64(quiet.Microseconds())}, nil
 }

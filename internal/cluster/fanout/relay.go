@@ -162,13 +162,15 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 	}
 }
 
-// seemsLost reports whether an owner ignores a ping, or delivers nothing though it answers one. An owner that is merely overloaded does neither.
+// seemsLost reports whether an owner ignores a ping, or is stuck: it has delivered nothing, and no process has answered it.
+// One that only waits for a slow pair isn't. Whoever took its range would wait for that pair too, and ask all the others again.
 func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
 	h, now := o.read(), clock()
 	if now-max(r.began, h.heard) >= pingAfter {
 		o.ping()
 	}
-	stuck := now-r.began >= r.lastChance && h.served == hadServed && r.anyEnded.Load()
+	isAtWork := h.served != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
+	stuck := now-r.began >= r.lastChance && !isAtWork && r.anyEnded.Load()
 	return stuck || r.plan.patience.isIgnored(h, silentHedge)
 }
 
@@ -255,9 +257,9 @@ func (r *relay[A]) beginTrial(ctx context.Context, p portion) {
 func (r *relay[A]) try(ctx context.Context, p portion) trialEnd {
 	got := r.call(ctx, p)
 	switch {
-	case !p.isAnsweredBy(got.answer):
+	case len(got.answer.GetAnswered()) == 0:
 		return undelivered
-	case r.isLate():
+	case r.isLate(), !p.isAnsweredBy(got.answer):
 		return deliveredLate
 	default:
 		return deliveredInTime

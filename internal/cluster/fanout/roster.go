@@ -12,8 +12,8 @@ type roster struct {
 
 // ownerOf returns who asks a route, which is nil for this gateway, and any owner that is bypassed for it.
 // This gateway keeps a route that seems lost, which would only come back from its owner.
-func (r *roster) ownerOf(route *Route) (to, bypassed *owner) {
-	if route == nil || route.seemsGone() {
+func (r *roster) ownerOf(route *Route, patience Patience) (to, bypassed *owner) {
+	if route == nil || route.seemsGone(patience) {
 		return nil, nil
 	}
 	ranges := max(1, min(len(r.gateways), route.of/leastRange))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -95,6 +96,8 @@ type scatterer[Resp answer] struct {
 	question[Resp]
 	ctx   context.Context
 	inbox inbox
+	// lastAnswer is the Spread's.
+	lastAnswer *atomic.Int64
 	// departures is nil unless the request is wide.
 	departures *departures
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
@@ -126,6 +129,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	if !spread.awaitMap(ctx) {
 		return nil, Verdict{Late: shards}
 	}
+	p.patience = max(p.patience, spread.line.patience())
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	var batches *departures
@@ -151,6 +155,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		question:    q,
 		ctx:         ctx,
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
+		lastAnswer:  &spread.lastAnswer,
 		departures:  batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
 		fresh:       make([]uint32, 0, len(shards)),
@@ -173,7 +178,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		}
 	}
 	if ctx.Err() == nil {
-		s.launch(groups, wait)
+		s.launch(s.worthAsking(groups), wait)
 	}
 	s.firstCalls = len(s.inFlight)
 	firstCalls.Add(float64(s.firstCalls))

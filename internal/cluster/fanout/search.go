@@ -69,6 +69,7 @@ func (f *Found) addProcess(p part[*wire.Scans]) {
 	inside := microseconds(load.GetHandlerUs())
 	insideSeconds.Observe(inside.Seconds())
 	outsideSeconds.Observe((p.took - inside).Seconds())
+	queuedSeconds.Observe(microseconds(load.GetFrontWaitUs()).Seconds())
 	if p.took >= f.Slowest.Took {
 		f.Slowest = Wait{Process: p.peer.name, Took: p.took, Inside: inside}
 	}
@@ -117,6 +118,7 @@ func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, sh
 	for _, part := range parts {
 		found.addProcess(part)
 	}
+	s.line.note(found.Loads)
 	return found, verdict
 }
 

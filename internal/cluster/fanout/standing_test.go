@@ -135,7 +135,7 @@ func heirsOfTheFirst(ranges int, alsoBypassed ...int) (addresses []string) {
 		r.inUse = append(r.inUse, i > 0 && !slices.Contains(alsoBypassed, i))
 	}
 	for index := range leastRange {
-		heir, _ := r.ownerOf(&Route{Peers: []*Peer{{}}, index: index, of: ranges * leastRange})
+		heir, _ := r.ownerOf(&Route{Peers: []*Peer{{}}, index: index, of: ranges * leastRange}, 0)
 		addresses = append(addresses, heir.address)
 	}
 	return addresses

@@ -26,17 +26,6 @@ const (
 	briefly
 )
 
-// Patience is a time for which a peer's silence proves nothing to one request, because this gateway's way to others has just been that slow.
-type Patience time.Duration
-
-// PatienceAfter returns the patience for a request that has just called some other process, which took so long.
-func PatienceAfter(roundTrip time.Duration) Patience { return Patience(2 * roundTrip) }
-
-// isIgnored reports whether a peer has ignored this gateway's ping for some time, and for longer than the way to it may take.
-func (p Patience) isIgnored(by health, atLeast time.Duration) bool {
-	return by.silence >= max(atLeast, time.Duration(p))
-}
-
 // Verdict tells apart the shards that a request got no answer for. One is missing only on this gateway's own
 // evidence: each of its replicas has declined it, or has ignored a ping for long enough. Any other is late.
 type Verdict struct {
@@ -52,7 +41,7 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	h := c.peer.read()
 	switch {
 	case s.waits == briefly:
-		return h.seemsGone()
+		return s.patience.seemsGone(h)
 	case !slices.ContainsFunc(c.groups, s.mayYetAnswer):
 		return true
 	case h.state == down:
@@ -60,6 +49,34 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	default:
 		return s.patience.isIgnored(h, s.giveUpAfter)
 	}
+}
+
+// worthAsking leaves out the groups of a wide cluster that would be given up at once. Their calls would only wait
+// behind the pings that their peers ignore. A peer that had stalled would wake to thousands of them, and keep new ones waiting.
+func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
+	if s.waits != untilSure || !slices.ContainsFunc(groups, s.isGivenUp) {
+		return groups
+	}
+	var asked []*group
+	for _, g := range groups {
+		if !s.isGivenUp(g) {
+			asked = append(asked, g)
+			continue
+		}
+		g.declined = g.route.Peers
+		for _, peer := range g.route.Peers {
+			peer.ping()
+		}
+	}
+	return asked
+}
+
+func (s *scatterer[Resp]) isGivenUp(g *group) bool {
+	mayAnswer := func(peer *Peer) bool {
+		h := peer.read()
+		return !h.pinging || !s.patience.isIgnored(h, s.giveUpAfter)
+	}
+	return g.route.of >= wideRoutes && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }
 
 func (s *scatterer[Resp]) mayYetAnswer(g *group) bool {

@@ -184,10 +184,13 @@ func (j *job) report(found *fanout.Found) {
 	for i, frontWait := range frontWaits {
 		behindWaits[i] += frontWait
 	}
+	slices.Sort(frontWaits)
+	last := len(frontWaits) - 1
 	coresPerReplica := loads.Cores / float64(len(found.Answered))
 	j.Queue.Report(admit.Load{
 		Cores:     coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
+		BusierWait: microseconds(frontWaits[last*19/20]), LongestWait: microseconds(frontWaits[last]),
 	})
 }
 

@@ -75,6 +75,7 @@ func writeWaits(table io.Writer, processes []process) {
 	for _, where := range []string{"inside", "outside"} {
 		row("a call: "+where+" its handler", "spur_shard_call_seconds", where)
 	}
+	row("a call: for its process's cores", "spur_shard_call_seconds", "queued")
 	for _, part := range []string{"wait", "read"} {
 		row("a catalog: a begin's "+part, "spur_catalog_begin_seconds", part)
 	}

@@ -257,6 +257,14 @@ func TestAHandlerIsCancelled(t *testing.T) {
 	}
 }
 
+func TestACallThatWasCancelledInLineIsNotBegun(t *testing.T) {
+	c := &caller{Server: NewServer(nil)}
+	wire.RegisterShardsServer(c.Server, wire.UnimplementedShardsServer{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Equal(t, failure(1, context.Canceled), c.answer(ctx, 1, []byte(wire.Shards_Lookup_FullMethodName), nil))
+}
+
 func TestErrorsKeepTheirCodes(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		for answer, want := range map[error]codes.Code{

@@ -157,6 +157,10 @@ func within(timeout time.Duration) (context.Context, context.CancelFunc) {
 
 func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) outgoing {
 	served.Inc()
+	// A process that has fallen behind catches up only if it leaves out what nobody waits for any longer.
+	if err := ctx.Err(); err != nil {
+		return failure(id, err)
+	}
 	m, ok := c.methods[string(name)]
 	if !ok {
 		return failure(id, status.Errorf(codes.Unimplemented, "there is no method %q", name))
