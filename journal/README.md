@@ -152,6 +152,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [dead-files](dead-files.md) | Why deletions slowed a shard to a stop, and the index of paths that ends it |
 | [ordering-lists](ordering-lists.md) | How lists are ordered without sampling each, and what else made a full shard quicker or didn't |
 | [slowest-queries](slowest-queries.md) | What the slowest queries of a full shard spent their time on, and what each change gained |
+| [false-candidates-of-literals](false-candidates-of-literals.md) | Why a rare name made of common words is costly, how a literal's lists are chosen, and what another format would gain |
 | [beyond-the-engine](beyond-the-engine.md) | What a full replica's process spends beyond its engine, and why short reads keep their threads |
 | [sights](sights.md) | How a search's time is kept from telling of private code. **Partly superseded by [dead-files](dead-files.md)** |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |

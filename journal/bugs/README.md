@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [A restart put the whole cache on trial](a-restart-put-the-whole-cache-on-trial.md)
 - [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)
 - [A ref search's work counted hidden ids and deleted refs](ref-search-counted-hidden-ids.md)
 - [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
