@@ -22,8 +22,26 @@ func TestAnOwnerThatWaitsForOneSlowPairKeepsItsRange(t *testing.T) {
 		for i := range c.processes[60:62] {
 			c.processes[60+i].works.Store(int64(roundTime * 2 / 3))
 		}
-		searches := len(c.traffic(t, time.Second))
-		require.EqualValues(t, searches, c.gateways[1].parts.Load())
+		searcher := c.gateways[0].Owners
+		for searcher.races.Spend(2 * savedRaces) {
+			continue
+		}
+		require.Len(t, c.search(t, searcher, &wire.View{}).answered, len(c.shards))
+		require.False(t, searcher.Bypasses("1"))
+		require.EqualValues(t, leastRange, c.gateways[0].calls.Load())
+	})
+}
+
+func TestAnOwnerThatLeavesOutOnePairNoLongerCountsAsFailed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		searcher := c.gateways[0].Owners
+		owner := searcher.gateways[1]
+		searcher.judge(owner, (*standing).fail)
+		c.strikePair(60, kill)
+		c.search(t, searcher, &wire.View{})
+		time.Sleep(2 * trialTimeout)
+		searcher.judge(owner, func(s *standing) { require.Equal(t, bypassedAsSlow, s.use) })
 	})
 }
 
