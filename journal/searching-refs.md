@@ -58,3 +58,32 @@ With 70 s between the import and the searches, the shards were idle before they 
 | 256 tags (9d5eca12) | 8.8, 4.6, 4.0 | 20.9, 7.2, 6.9 | 3.4, 2.3, 2.1 |
 
 So most of the gap was work left from the import. The one quiet run with tags took 5 to 16% more CPU than the two quiet ones without, which still doesn't settle it.
+
+### At the limit
+
+Two clusters of one shard held 11 real repositories, of which three were private. One also had 1,639 of their tags, with 1,999,974 of the 2,000,000 files allowed. They made its content 3.6 GB, and its disk 3,231 MB in place of 162. Their run has 115 MB of tables.
+Each of 3,000 searches went to both clusters, in a random order, so other tenants slowed both alike. Four in ten had a scope or a language. All answers were equal. CPU is the kernel's count for each process, since this machine counts no instructions. The shards' code was that of 468d911e.
+
+| The caller reads | The shard's CPU for a search, ms: without tags | With them | p99, ms: without | With |
+|---|---|---|---|---|
+| Two of the private ones | 1.049, 1.010, 0.884 | 1.085, 1.039, 0.903 | 5.8, 5.3, 5.2 | 5.7, 5.6, 5.0 |
+| All three | 1.380, 1.250, 1.176 | 1.487, 1.341, 1.273 | 7.9, 6.4, 8.4 | 7.8, 6.5, 8.5 |
+| All three, in the first 9,000 searches after a restart | 1.175, 1.197, 1.142 | 1.353, 1.379, 1.252 | 8.1, 6.9, 6.3 | 8.9, 9.2, 7.0 |
+
+The gateway's and the catalog's CPU were within 3% throughout. So the aim holds once the cache is warm, and is missed in the last row.
+A profile explains the second row. Without tags, a caller who reads everything needs no sight. With them they have one, as every other caller always does, and it samples each list.
+
+We had suspected `Sight.narrowBlocks`, which counts the refs' blocks with the private ones, and so makes a caller's own look sparser than they are. A build that left them out took 3 to 7% more than no tags in the first row's case. That is no gain, so it was dropped.
+
+## What users wait for
+
+`spur up`, with its defaults on three busy cores, took Prometheus as a private repository and then its 256 highest tags, with 414,712 files, in 77 s. This was 7433629e.
+
+| | |
+|---|---|
+| 290 pushes of one file during the import, until searchable | 58 ms at the median, and at most 0.42 s |
+| A reader's count by ref, 21 times for each of four names in 2,047 to 3,952 files. Every 50th ref agreed with `git grep` | Medians of 17.9, 13.6, 15.3 and 15.9 ms. The slowest took 45 ms |
+| `spur push --wait --branch` of 1,800 files, of which five had changed | 0.22, 0.25 and 0.33 s |
+
+Two savings came last. `org:x ref:*` asked every shard, because it may match default branches that the catalog doesn't list. It now asks those that `org:x` alone would, and those of the selected refs.
+A count of lines by ref ran a count of files after its export, only to name the refs with no match. The export's closing line now names them.
