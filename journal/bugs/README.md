@@ -7,6 +7,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [A restart put the whole cache on trial](a-restart-put-the-whole-cache-on-trial.md)
 - [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)
+- [A recovery waited for ever for a refiling](recovery-waited-for-a-refiling.md)
 - [A ref search's work counted hidden ids and deleted refs](ref-search-counted-hidden-ids.md)
 - [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
 - [A search with `ref:` told whether an owner exists](ref-search-told-of-an-owner.md)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
@@ -90,10 +91,8 @@ func (n *names) remember(resp *wire.DescribeResponse) {
 // Begin starts a search: see wire.BeginResponse.
 func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	damaged := c.damaged.Load()
-	req = &wire.BeginRequest{
-		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, NewQuery: req.NewQuery, RankedAt: req.RankedAt,
-		KnownDamaged: damaged.GetHash(), TakesProvisional: req.TakesProvisional, Confirm: req.Confirm,
-	}
+	req = proto.CloneOf(req)
+	req.KnownDamaged = damaged.GetHash()
 	req.Known, req.KnownHash = c.names.known()
 	hedgeAfter := SearchHedge
 	if req.Confirm != nil {

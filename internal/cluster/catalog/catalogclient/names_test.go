@@ -1,9 +1,12 @@
 package catalogclient
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -30,4 +33,24 @@ func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
 		n.advance(5, begin)
 		require.Zero(t, n.byID.Len(), name)
 	}
+}
+
+// beginNoter is a leader that keeps the last request to begin.
+type beginNoter struct {
+	wire.CatalogClient
+	got *wire.BeginRequest
+}
+
+func (n *beginNoter) Begin(_ context.Context, req *wire.BeginRequest, _ ...grpc.CallOption) (*wire.BeginResponse, error) {
+	n.got = req
+	return &wire.BeginResponse{Confirms: true}, nil
+}
+
+func TestBeginPassesOnAWishForASnapshotBeforeRefilings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := new(beginNoter)
+		_, err := NewFromStubs([]wire.CatalogClient{catalog}, 0).Begin(t.Context(), &wire.BeginRequest{BeforeRefilings: true})
+		require.NoError(t, err)
+		require.True(t, catalog.got.BeforeRefilings)
+	})
 }
