@@ -18,6 +18,12 @@ type commonRules struct {
 	typesComeFirst, assignmentsDeclare bool
 	// afterArgumentName is the sign in "f(size: 1)", if arguments can have names.
 	afterArgumentName byte
+	// afterClosureParameters is the sign in "{ a -> b }", if closures begin so.
+	afterClosureParameters string
+	// hasScalaPatterns says that "case a =>" and "a <- all" declare a, and that a function may have several lists of parameters.
+	hasScalaPatterns bool
+	// importsWholeModules says that an import names no file, and so shows no type that is nested in another.
+	importsWholeModules bool
 	// shadows says that a variable may be declared again in the same block, and is then another.
 	shadows bool
 	// modulesAreFiles says that an import which begins with a dot is a path.

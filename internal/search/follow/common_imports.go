@@ -129,7 +129,7 @@ func (c *commonRules) inModule(r *resolver, s *source, m *module, name string) [
 }
 
 // inPackage takes the nearest definitions that the language lets a file see.
-func (*commonRules) inPackage(r *resolver, s *source, owner, name string) []target {
+func (c *commonRules) inPackage(r *resolver, s *source, owner, name string) []target {
 	if owner != "" && !s.reopensTypes || s.sees == thisFile {
 		return nil
 	}
@@ -151,7 +151,8 @@ func (*commonRules) inPackage(r *resolver, s *source, owner, name string) []targ
 		}
 		if found := r.declaredIn(inRing, name, keep); len(found) > 0 {
 			found = outermost(found)
-			r.isDoubtful = r.isDoubtful || !found[0].isAtTop() && ring != importedFile && !isAllCapitals(name)
+			isImported := ring == importedFile && !c.importsWholeModules
+			r.isDoubtful = r.isDoubtful || !found[0].isAtTop() && !isImported && !isAllCapitals(name)
 			return found
 		}
 	}

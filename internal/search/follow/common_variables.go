@@ -39,8 +39,18 @@ func (v *variableReader) innermost() *declaration {
 func (v *variableReader) read(i int) {
 	c := v.common
 	switch {
+	case v.unpacksValue(i):
+		v.declareBindings(i, v.partner(i), v.blockAt(i))
 	case v.kind(i) == '(':
 		v.readParameters(i)
+	case v.kind(i) == '{' && c.afterClosureParameters != "":
+		v.readClosure(i)
+	case v.kind(i) == '{' && v.endsArmPattern(i):
+		v.declarePattern(i, v.partner(i), visibility{i, i, v.endOfBody(v.next(i))})
+	case c.hasScalaPatterns && v.is(i, "case"):
+		v.readCase(i)
+	case c.hasScalaPatterns && v.kind(i) == '<' && v.kind(i+1) == '-':
+		v.readGenerator(i)
 	case v.kind(i) == '|' && (v.isAny(i-1, '(', ',', '{', '=') || v.is(i-1, "do", "move")): // a closure of Rust or Ruby
 		end := v.until(i+1, func(j int) bool { return v.kind(j) == '|' || v.startsLine(j) })
 		v.declarePattern(i+1, end, visibility{i, i, v.blockAt(i).to})
@@ -52,10 +62,13 @@ func (v *variableReader) read(i int) {
 	case v.is(i, "for") && !c.typesComeFirst:
 		v.readLoop(i)
 	case !v.isName(i):
+	case v.kind(i+1) == arrow && v.kind(i-1) == '{' && c.afterClosureParameters != "": // readClosure has judged it.
 	case v.kind(i+1) == arrow && v.isAny(i-1, '(', ',', '=', '{') && !c.assignmentsDeclare && !looksLikeType(v.spelling(i)): // a => b
 		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
-	case c.typesComeFirst && v.followsType(i) && (v.isAny(i+1, '=', ';', ',', ')', ':', '[', '{') || v.is(i+1, "in")):
+	case c.typesComeFirst && v.followsType(i) && v.mayEndDeclarator(i):
 		v.readTypedList(i)
+	case c.typesComeFirst && v.namesFunctionPointer(i):
+		v.declareVariable(i, v.blockAt(v.around(i)))
 	case c.assignmentsDeclare:
 		v.readAssignment(i)
 	case !c.typesComeFirst && v.isInClassBody(i) && v.isAny(i+1, ':', '=', '?', '!') && (v.startsLine(i) || v.isAny(i-1, word, ')', '{', ',', ';')):
@@ -77,7 +90,7 @@ func (v *variableReader) declareVariable(name int, where visibility) *declaratio
 	v.declared[name] = true
 	var d *declaration
 	switch owner := v.innermostClass(); {
-	case v.isInClassBody(name):
+	case v.isInClassBody(name), v.namesFunctionPointer(name) && v.isInClassBody(v.around(name)):
 		d = v.declareMember(name, variable, owner)
 		if v.impliesSelf {
 			d.visibility = visibility{owner.name, owner.name, owner.end}
@@ -149,9 +162,21 @@ func (v *variableReader) followsType(name int) bool {
 	return v.touches(sign-1) != v.touches(name-1) || v.isAny(last-1, ';', '{', '}')
 }
 
+// mayEndDeclarator reports whether a word after a type can be a variable's name. That of "unsigned int" can't.
+func (v *variableReader) mayEndDeclarator(name int) bool {
+	isInTypeTest := v.is(name-2, "instanceof", "is")
+	return !v.builtins[string(v.bytes(name))] && (v.isAny(name+1, '=', ';', ',', ')', ':', '[', '{') || v.is(name+1, "in") || isInTypeTest)
+}
+
 // readTypedList reads "int a = 1, *b;" from its first name.
 func (v *variableReader) readTypedList(first int) {
 	where := v.blockAt(first)
+	if call := v.around(first); v.is(first-2, "out") && v.is(first-1, "var") { // It outlasts its call, and the condition around that.
+		if v.kind(v.around(call)) == '(' {
+			call = v.around(call)
+		}
+		where = v.blockAt(call)
+	}
 	typed := v.declareVariable(first, where).typed
 	if v.kind(v.around(first)) == '(' {
 		return
@@ -180,10 +205,11 @@ func (v *variableReader) blockAt(i int) visibility {
 	return visibility{around, i, v.partner(around)}
 }
 
-// endOfBody returns the end of the first braces from a token on, or of the statement if it has none.
+// endOfBody returns the end of the first braces from a token on, or of the statement or the match's arm if it has none.
 func (v *variableReader) endOfBody(from int) int {
 	return v.next(v.until(from, func(i int) bool {
-		return v.isAny(i, '{', ';') || !v.common.typesComeFirst && i > from && v.beginsStatement(i)
+		endsArm := v.common.shadows && v.kind(i) == ',' && v.startsLine(i+1)
+		return v.isAny(i, '{', ';') || endsArm || !v.common.typesComeFirst && i > from && v.beginsStatement(i)
 	}))
 }
 
@@ -259,8 +285,14 @@ func (v *variableReader) readParameters(opener int) {
 	}
 }
 
-// nameBefore returns the f of "f(" and "f<T>(".
+// nameBefore returns the f of "f(" and "f<T>(", and of Scala's "f[T](a)(".
 func (v *variableReader) nameBefore(opener int) int {
+	const mostEarlierLists = 4
+	for range mostEarlierLists {
+		if v.common.hasScalaPatterns && v.isAny(opener-1, ')', ']') {
+			opener = v.partner(opener - 1)
+		}
+	}
 	if v.kind(opener-1) == '>' {
 		return v.otherAngle(opener-1) - 1
 	}
@@ -270,7 +302,7 @@ func (v *variableReader) nameBefore(opener int) int {
 func (v *variableReader) holdsParameters(opener int) bool {
 	name, after := v.nameBefore(opener), v.partner(opener)+1
 	switch d := v.innermost(); {
-	case v.kind(after) == arrow && (v.common.shadows || !v.followsOperand(opener)): // a closure, or an arm of a match
+	case v.kind(after) == arrow && !v.followsOperand(opener), v.endsArmPattern(opener):
 		return true
 	case v.common.typesComeFirst:
 		return false

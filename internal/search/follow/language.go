@@ -108,23 +108,25 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: typedField,
 	},
 	symbols.Kotlin: {
-		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '='},
+		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "->"},
 		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "as catch class fun import in interface is null object override package private throw try val var when"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit it"),
 		fieldLine: keywordField,
 	},
 	symbols.Scala: {
-		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '='},
+		rules: &commonRules{
+			imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "=>", hasScalaPatterns: true,
+		},
 		family: onTheJVM, sees: importedFile, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
-		keywords:  wordsOf(commonKeywords + "_ case catch class def extends import match new null object override package private throw trait try val var with yield"),
+		keywords:  wordsOf(commonKeywords + "_ case catch class def extends implicit import match new null object override package private throw trait try val var with yield"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit"),
 		fieldLine: keywordField,
 	},
 	symbols.CSharp: {
 		rules:  &commonRules{imports: declareUsings, typesComeFirst: true, afterArgumentName: ':'},
 		family: "C#", sees: thisRepo, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
-		keywords: wordsOf(commonKeywords + "as await case catch class const enum finally foreach goto in interface internal is namespace new null out " +
+		keywords: wordsOf(commonKeywords + "and as await case catch class const enum finally foreach goto in interface internal is namespace new not null or out " +
 			"override private protected public readonly ref static struct switch throw try typeof using"),
 		builtins:  wordsOf("bool byte char double float int long object string var void"),
 		fieldLine: typedField,
@@ -146,7 +148,9 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\s+pub(\(\w+\))? NAME: `,
 	},
 	symbols.Swift: {
-		rules:  &commonRules{imports: includes(`import\s+(\w+)`), declarers: wordsOf("let var"), afterArgumentName: ':'},
+		rules: &commonRules{
+			imports: includes(`import\s+(\w+)`), declarers: wordsOf("let var"), afterArgumentName: ':', afterClosureParameters: "in", importsWholeModules: true,
+		},
 		family: "Swift", constructor: "init", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self Self"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "_ as case catch class enum extension func guard import in is let nil private protocol public static struct " +
 			"switch throw throws try var"),

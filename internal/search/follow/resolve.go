@@ -102,8 +102,10 @@ func firstFound(lookups ...func() []target) []target {
 
 // looksLikeType reports whether a name begins with a capital, and has a small letter.
 func looksLikeType(name string) bool {
-	return name != "" && 'A' <= name[0] && name[0] <= 'Z' && slices.ContainsFunc([]byte(name), func(c byte) bool { return 'a' <= c && c <= 'z' })
+	return isCapitalized(name) && slices.ContainsFunc([]byte(name), func(c byte) bool { return 'a' <= c && c <= 'z' })
 }
+
+func isCapitalized(name string) bool { return name != "" && 'A' <= name[0] && name[0] <= 'Z' }
 
 // pastImports replaces each import with what it leads to. A whole module that has no file of its own is defined by its import.
 func (r *resolver) pastImports(targets []target) (found []target) {
