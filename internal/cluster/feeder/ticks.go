@@ -2,7 +2,6 @@ package feeder
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -50,7 +49,7 @@ func (f *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 		if err := process.next(stream.Context()); err != nil {
 			return err
 		}
-		ticks.SetLimit(rate.Every(f.tick()/2 + rand.N(f.tick())))
+		ticks.SetLimit(rate.Every(f.tick()))
 	}
 }
 
