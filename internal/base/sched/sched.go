@@ -72,7 +72,6 @@ type Scheduler struct {
 
 	mu    sync.Mutex
 	cores int
-	share share
 	// front counts the requests in front. lastFronts has the last of those to begin, and the last of another owner.
 	front      int
 	lastFronts [2]frontRequest
@@ -114,18 +113,18 @@ type owner struct {
 
 // New returns a scheduler for so many cores.
 func New(cores int) *Scheduler {
-	s := &Scheduler{cores: cores, share: share{ofCore: 1}, stepAside: yieldThread}
+	s := &Scheduler{cores: cores, stepAside: yieldThread}
 	for i := range s.lanes {
 		s.lanes[i].owners = map[uint64]*owner{}
 	}
 	return s
 }
 
-// SetCores changes the number of cores, which may be part of one.
-func (s *Scheduler) SetCores(cores float64) {
+// SetCores changes the number of cores.
+func (s *Scheduler) SetCores(cores int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cores, s.share.ofCore = max(1, int(cores+0.5)), cores
+	s.cores = cores
 }
 
 // BehindWait returns how long the request that has waited longest has been waiting for a core.
@@ -162,7 +161,6 @@ func (s *Scheduler) join(t *Turn) {
 // account notes time that a turn has had a core.
 func (s *Scheduler) account(t *Turn, took time.Duration) {
 	t.served += took
-	s.share.add(-took)
 	t.owner.virtualTime += took
 	lane := &s.lanes[t.lane]
 	lane.served += took
@@ -193,12 +191,6 @@ func (s *Scheduler) shouldStepAside(t *Turn, now time.Time) bool {
 	return s.owed <= 0 && now.Sub(last.began) < frontMemory && s.lanes[t.lane].timeToGive > 0
 }
 
-// holdsUpkeepBack reports whether the process has used its part of a core, and should leave the rest to other processes' searches.
-func (s *Scheduler) holdsUpkeepBack(now time.Time) bool {
-	s.share.advance(now, s.front > 0)
-	return s.share.isUsedUp() && s.owed <= 0 && now.Sub(s.lastFronts[0].began) < frontMemory
-}
-
 // freeCores returns how many more turns may run. It is negative if some must give way.
 func (s *Scheduler) freeCores(now time.Time) int {
 	free := s.cores
@@ -225,12 +217,9 @@ func (s *Scheduler) goesBefore(t, other *Turn) bool {
 
 // next returns the place of the turn to run next, or -1. Where a lane's turns are stuck, only one
 // more may begin. Those that have begun may go on, since they may hold what the others wait for.
-func (s *Scheduler) next(now time.Time) int {
-	best, holdsBack := -1, s.holdsUpkeepBack(now)
+func (s *Scheduler) next() int {
+	best := -1
 	for i, t := range s.waiting {
-		if holdsBack && t.lane.isUpkeep() {
-			continue
-		}
 		mayRun := t.served > 0 || s.lanes[t.lane].running <= s.cores
 		if mayRun && (best < 0 || s.goesBefore(t, s.waiting[best])) {
 			best = i
@@ -242,7 +231,7 @@ func (s *Scheduler) next(now time.Time) int {
 // dispatch gives the free cores to those who wait.
 func (s *Scheduler) dispatch(now time.Time) {
 	for range s.freeCores(now) {
-		best := s.next(now)
+		best := s.next()
 		if best < 0 {
 			break
 		}

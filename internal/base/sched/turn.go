@@ -58,7 +58,6 @@ func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.share.advance(now, s.front > 0)
 	s.front++
 	s.noteFront(frontRequest{job.Owner, now})
 	return t
@@ -95,9 +94,6 @@ func (t *Turn) keepsCore() bool {
 	}
 	defer s.mu.Unlock()
 	t.seen, t.resumed = now, now
-	if t.lane.isUpkeep() && s.holdsUpkeepBack(now) {
-		return false
-	}
 	return s.freeCores(now) >= 0 && (t.served < t.sliceEnds || len(s.waiting) == 0)
 }
 
@@ -109,7 +105,7 @@ func (t *Turn) awaitCore() {
 	}
 	s.mu.Lock()
 	t.urgency = urgency
-	t.leave(began)
+	t.leave()
 	if t.owner == nil {
 		t.granted = make(chan struct{}, 1)
 		s.join(t)
@@ -134,10 +130,9 @@ func (t *Turn) awaitCore() {
 }
 
 // leave gives up the turn's place in front, on a core or in the queue. The caller holds the lock.
-func (t *Turn) leave(now time.Time) {
+func (t *Turn) leave() {
 	if t.inFront {
 		t.inFront = false
-		t.s.share.advance(now, true)
 		t.s.front--
 	} else if t.owner != nil {
 		t.s.release(t)
@@ -150,7 +145,7 @@ func (t *Turn) stop() {
 	if t.hasCore {
 		t.s.account(t, now.Sub(t.resumed))
 	}
-	t.leave(now)
+	t.leave()
 	t.s.dispatch(now)
 }
 

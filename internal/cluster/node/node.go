@@ -108,7 +108,7 @@ type Node struct {
 func New(config Config) *Node {
 	config.Cores = cmp.Or(config.Cores, float64(runtime.GOMAXPROCS(0)))
 	cores := max(1, int(config.Cores+0.5))
-	sched.Process.SetCores(config.Cores)
+	sched.Process.SetCores(cores)
 	n := &Node{
 		Config: config, readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
