@@ -17,6 +17,10 @@ type generated interface {
 // would replace the codec of the embedded etcd too.
 type codec struct{}
 
+// buffers has a pool for each of these powers of two. gRPC's own has none between 32 KB and 1 MB, and would clear
+// a megabyte for each tick of a busy cluster, at both ends.
+var buffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // It fails only for sizes that no int holds.
+
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -30,13 +34,12 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	data := pool.Get(size)
+	data := buffers.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
-		pool.Put(data)
+		buffers.Put(data)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(data, buffers)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
@@ -44,7 +47,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free() // UnmarshalVT copies what it keeps.
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }
