@@ -56,14 +56,12 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 	if page.rows == nil {
 		page.Signatures = newSieveSignatures(s.width)
 	}
-	extractor := grams.NewExtractor()
-	defer extractor.Release()
 	space.last = space.last[:0]
 	for line := word * 64; line < min(word*64+64, s.lines); line++ {
 		s.readLine(line, &space.line)
 		if text := space.line.Text; !bytes.Equal(text, space.last) {
 			space.last, space.folded = append(space.last[:0], text...), planner.Fold(space.folded[:0], text)
-			space.slots = extractor.AppendTextSlots(appendDefinitionSlots(space.slots[:0], text, space.line.Definitions, 0), space.folded)
+			space.slots = grams.AppendTrigrams(appendDefinitionSlots(space.slots[:0], text, space.line.Definitions, 0), space.folded)
 			space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
 		}
 		for _, row := range space.rows {

@@ -53,6 +53,8 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		text := randomText(r)
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text, nil))), "seed %d", seed)
+		trigrams := slices.DeleteFunc(naiveSlots(text), func(slot uint32) bool { return slot >= Trigrams })
+		require.Equal(t, trigrams, slices.Sorted(slices.Values(Distinct(AppendTrigrams(nil, text)))), "seed %d", seed)
 		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
 		slots := e.AppendTextSlots(nil, text)

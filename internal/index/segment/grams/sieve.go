@@ -3,6 +3,19 @@ package grams
 // SieveRows is the size of a line's signature in a segment.Sieve. A path of 60 bytes sets about a third of it.
 const SieveRows = 384
 
+// AppendTrigrams appends those of a folded text, which may repeat. A few short lines aren't worth
+// an Extractor, whose tables would have to come from memory.
+func AppendTrigrams(dst []uint32, text []byte) []uint32 {
+	var trigram uint32
+	for _, b := range text {
+		trigram = (trigram<<6 | uint32(codes[b])) % Trigrams
+		if !spansLines(trigram) {
+			dst = appendSlot(dst, trigram)
+		}
+	}
+	return dst
+}
+
 // AppendSieveRows appends the rows that some slots set. Only trigrams and the names of definitions set any.
 // A name is a query's only slot, so it sets more.
 func AppendSieveRows(dst []uint16, slots []uint32) []uint16 {
