@@ -142,7 +142,7 @@ func printDefinitions(cmd *cobra.Command, list *api.DefinitionList) error {
 		return err
 	}
 	var results []api.Result
-	for _, definition := range present.WorthShowing(list) {
+	for _, definition := range list.Definitions {
 		results = append(results, api.Result{Locations: []api.Location{definition.Location}, Lines: []api.Line{{Number: definition.Line, Text: definition.Text}}})
 	}
 	if err := errors.Join(out.files(results), out.flush()); err != nil {
@@ -151,7 +151,7 @@ func printDefinitions(cmd *cobra.Command, list *api.DefinitionList) error {
 	if !list.Sure && len(results) > 0 {
 		notef(cmd.ErrOrStderr(), "it isn't sure which definition is meant; the likeliest is first")
 	}
-	if present.MayLackTheDefinition(list) {
+	if present.MayHaveOthers(list) {
 		notef(cmd.ErrOrStderr(), "there may be others; a search with symbol: finds them all")
 	}
 	return nil

@@ -100,10 +100,10 @@ func definitionsText(list *api.DefinitionList) string {
 	}
 	var out strings.Builder
 	fmt.Fprintf(&out, "DEFINITION of %s: %s, at snapshot %s.\n%s", quoteIfOdd(list.Name), state, list.Snapshot, notes(covered))
-	if present.MayLackTheDefinition(list) {
+	if present.MayHaveOthers(list) {
 		out.WriteString("- There may be others. Search with symbol: for all of them.\n")
 	}
-	for _, definition := range present.WorthShowing(list) {
+	for _, definition := range list.Definitions {
 		fmt.Fprintf(&out, "%s%d:%s\n", nameOf(definition.Location), definition.Line, definition.Text)
 	}
 	return out.String()

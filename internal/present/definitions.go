@@ -13,17 +13,9 @@ func OfDefinitions(list *api.DefinitionList) Coverage {
 	return Coverage{Reasons: list.PartialReasons, Shards: list.Shards, Lag: list.Lag, Stale: list.Stale}.Without(api.ReasonLimit)
 }
 
-// MayLackTheDefinition reports whether a list was cut short with no definition that is surely the right one.
-func MayLackTheDefinition(list *api.DefinitionList) bool {
-	return !list.Sure && slices.Contains(list.PartialReasons, api.ReasonLimit)
-}
-
-// WorthShowing returns the definition that the server is sure of, or else all the candidates.
-func WorthShowing(list *api.DefinitionList) []api.Definition {
-	if list.Sure && len(list.Definitions) > 1 {
-		return list.Definitions[:1]
-	}
-	return list.Definitions
+// MayHaveOthers reports whether a list of definitions was cut short.
+func MayHaveOthers(list *api.DefinitionList) bool {
+	return slices.Contains(list.PartialReasons, api.ReasonLimit)
 }
 
 // NoSuchName is the error for a name that isn't where the user said. A line of 0 is the whole file.

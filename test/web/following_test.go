@@ -92,7 +92,7 @@ const (
 	uses        = ".uses > .place > *"
 )
 
-func clickAndReturn(b *tab, _ *harness.Cluster) {
+func clickAndReturn(b *tab, c *harness.Cluster) {
 	b.open(shopMain)
 	b.clickWord(106, "Main")
 	b.expectTexts(definitions, "cli/cli.go", "3func Main() {}")
@@ -125,6 +125,18 @@ func clickAndReturn(b *tab, _ *harness.Cluster) {
 	b.expectTexts(".definitions code", "func (Till) Close() {}", "func (Door) Close() {}")
 	b.click(".followed .close")
 	b.expectTexts(".outline .stop", "Main", "run", "last")
+
+	push(b.t, c, "acme/doors", "c1", public, series(1, 7, "door#.py", "class Door#:\n    def shut(self): pass\nsomething().shut()\n")...)
+	b.open("/file?repo=acme/doors&path=door01.py")
+	b.clickWord(3, "shut")
+	b.expectTexts(".definitions summary", "2 less likely")
+	b.expectCount(".definitions > .place", 5)
+	b.screenshot("following-unsure")
+	b.click(".definitions summary")
+	b.click(".definitions details a")
+	b.expectTexts(".selected .number", "2")
+	b.eval("history.back()")
+	b.expectCount(".definitions details a:focus", 1)
 }
 
 func followByKeys(b *tab, _ *harness.Cluster) {

@@ -19,6 +19,8 @@ import { byteLength } from "./words.js";
 // The pane shows this much. A link leads to a search for the rest.
 const usesHere = { max_lines: 200 };
 const usesElsewhere = { limit: 30, max_lines: 10, max_locations: 5 };
+// Further definitions are folded away, so that the uses stay in sight.
+const firstCandidates = 5;
 
 /**
  * @param {Source} source
@@ -89,7 +91,6 @@ export function nameSheet(source, word, asked, { close, retry, signal }) {
 }
 
 /**
- * Other definitions are folded away only if the server is sure of the first.
  * @param {Source} source
  * @param {API.DefinitionList} found
  * @param {() => unknown} retry
@@ -103,12 +104,13 @@ function definitionsPart(source, found, retry) {
   });
   const more = found.partial_reasons.includes("limit");
   const all = (more || rows.length === 0) && h("a", { class: "further", href: searchURL(qualifier("symbol", name)) }, "Search everywhere for definitions");
-  const folded = sure && rows.length > 1 && h("details", {}, h("summary", {}, `${count(rows.length - 1, "other")} of this name`), ...rows.slice(1), all);
+  const lessLikely = rows.slice(firstCandidates);
+  const folded = lessLikely.length > 0 && h("details", {}, h("summary", { class: "stop" }, `${lessLikely.length} less likely`), ...lessLikely);
   return h("section", { class: "definitions" },
     h("h3", {}, sure || rows.length === 0 ? "Definition" : count(rows.length, "possible definition"), !sure && rows.length > 1 && h("small", {}, "likeliest first")),
     ...gapNotices(found, retry),
     rows.length === 0 && remark(gapsOf(found).length > 0 ? "None in what could be searched." : "None found."),
-    ...(sure ? [rows[0], folded] : [...rows, all]));
+    ...rows.slice(0, firstCandidates), folded, all);
 }
 
 /**

@@ -19,26 +19,34 @@ import { byId } from "./dom.js";
 const all = (/** @type {string} */ selector) => /** @type {HTMLElement[]} */ ([...byId("view").querySelectorAll(selector)]);
 
 /** What j and k move through: results, the entries of a folder, or the links beside a file. */
-const stops = () => all(".stop").filter((stop) => stop.checkVisibility());
+const stops = () => all(".stop");
 
 /** @param {HTMLElement} stop */
 const rowOf = (stop) => stop.closest("article") ?? stop;
 
-const focusedStop = () => stops().findIndex((stop) => rowOf(stop).contains(document.activeElement));
+const focusedStop = (list = stops()) => list.findIndex((stop) => rowOf(stop).contains(document.activeElement));
 
 /**
- * The index of the last element that starts above a height in the window, or -1. There may be thousands, so it bisects.
+ * How many things are above some height. There may be thousands, so it bisects.
+ * @template T
+ * @param {T[]} things from the top down
+ * @param {(thing: T) => boolean} isAbove
+ */
+export function countAbove(things, isAbove) {
+  let [low, high] = [0, things.length];
+  while (low < high) {
+    const middle = Math.floor((low + high) / 2);
+    if (isAbove(things[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+/**
+ * The index of the last element that starts above a height in the window, or -1.
  * @param {HTMLElement[]} elements from the top down
  */
-function lastAbove(elements, top = 0) {
-  let [above, below] = [-1, elements.length];
-  while (below - above > 1) {
-    const middle = Math.floor((above + below) / 2);
-    if (elements[middle].getBoundingClientRect().top <= top) above = middle;
-    else below = middle;
-  }
-  return above;
-}
+const lastAbove = (elements, top = 0) => countAbove(elements, (element) => element.getBoundingClientRect().top <= top) - 1;
 
 /**
  * A file's last line that starts above a height in the window. It finds the chunk first, since the lines of one that isn't laid out may overlap the next.
@@ -83,6 +91,7 @@ export function restorePosition(position) {
  */
 export function restoreFocus({ focus }) {
   const stop = stops()[focus];
+  if (stop?.matches("details a")) stop.closest("details")?.setAttribute("open", "");
   stop?.focus({ preventScroll: true });
   return stop;
 }
@@ -101,8 +110,8 @@ export function firstLineInSight() {
  * @param {1 | -1} by
  */
 export function step(by) {
-  const list = stops();
-  const from = focusedStop();
+  const list = stops().filter((stop) => stop.checkVisibility());
+  const from = focusedStop(list);
   const covered = coveredHeight();
   const next = from < 0 ? list.find((stop) => stop.getBoundingClientRect().top >= covered) ?? list.at(-1) : list[from + by] ?? list[from];
   if (!next) return;

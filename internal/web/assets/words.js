@@ -1,6 +1,7 @@
 // Finds the words of a file on the screen. A word has no element of its own, so a file costs no more to show
 // for having them, and its text is selected and copied as any other is.
 import { asShown } from "./dom.js";
+import { countAbove } from "./position.js";
 
 /**
  * The part of a line that is on the screen: its text, how many bytes of the line come before that, and its element.
@@ -73,7 +74,12 @@ export function wordAt(shown, { clientX: x, clientY: y }) {
   // A line is this much taller than its letters, on each side.
   const leading = 3;
   const isUnder = (/** @type {DOMRect} */ box) => box.left <= x && x <= box.right && box.top - leading <= y && y <= box.bottom + leading;
-  return wordsOf(shown).find((word) => [...(rangeOf(shown, word)?.getClientRects() ?? [])].some(isUnder));
+  const boxesOf = (/** @type {Word} */ word) => [...(rangeOf(shown, word)?.getClientRects() ?? [])];
+  // A minified line wraps into many rows, and only the pointer's is looked through.
+  const words = wordsOf(shown);
+  const rowStart = countAbove(words, (word) => boxesOf(word).every((box) => box.bottom + leading < y));
+  const rowEnd = countAbove(words, (word) => boxesOf(word).some((box) => box.top - leading <= y));
+  return words.slice(rowStart, rowEnd).find((word) => boxesOf(word).some(isUnder));
 }
 
 /**
