@@ -63,7 +63,20 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 			}
 		}
 	}
+	root.AddCommand(versionCommand())
 	return root
+}
+
+// versionCommand prints what --version does, since go, git and many other tools take this form.
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			fmt.Fprintln(cmd.OutOrStdout(), "spur version", cmd.Root().Version)
+		},
+	}
 }
 
 // Run runs the command, reports its error, and returns the exit status.

@@ -150,6 +150,13 @@ func TestMistakesGetAHintAndStatusTwo(t *testing.T) {
 	}
 }
 
+func TestVersionIsAFlagAndACommand(t *testing.T) {
+	for _, arg := range []string{"--version", "version"} {
+		stdout, stderr, status := run(t, arg)
+		require.Equal(t, []any{"spur version test\n", "", 0}, []any{stdout, stderr, status}, arg)
+	}
+}
+
 func TestLocalTokenGoesOnlyToTheLocalCluster(t *testing.T) {
 	isolate(t)
 	own, other := newStub(t, "{}"), newStub(t, "{}")
