@@ -64,6 +64,7 @@ bracket that opens after its name, so only the tokens at its own level need a ru
 
 - Python's tokenizer calls the `r` of `f"{a!r}"` a name. Spur doesn't, and the oracle drops it.
 - In JSX, prose counts as code, and `aria-label` is two names. Without those two causes, one name differs.
+  A quote or a slash in such prose used to hide the code after it, as in `<p>No "{query}"</p>`. That is now read where a tag ends shortly before, and a closing tag comes next.
 - Ruby's were the data after `__END__`, `?\t`, `"#@a"`, and a regex of several lines after `if`. None differs now.
 - A generic alias of Go is a `type`, since kinds are stored. Where kinds differed from Ctags's, those that were read were its mistakes, such as a record for a method.
 - Rust, Kotlin, Swift, Scala and shell have no oracle. Their end lines, and PHP's, were compared with the indentation of formatted code: 74 of 24,935 differed, and in a model-labelled

@@ -147,6 +147,9 @@ func (l *lexer) next() bool {
 			l.countBrace(kind)
 		case opener:
 			kind, end = l.openAt(i)
+			if l.names != nil && l.grammar == JavaScript {
+				l.names.readIfProse(i, end)
+			}
 			if kind == comment {
 				i = end
 				continue

@@ -63,6 +63,8 @@ type nameReader struct {
 	// last is the latest name, and afterLast the start of the first token after it that isn't a ?, ! or &, or 0.
 	last      Name
 	afterLast int
+	// lastHiddenEnd is the end of JavaScript's latest string, regex or comment that wasn't prose.
+	lastHiddenEnd int
 }
 
 func (r *nameReader) read() {

@@ -188,6 +188,23 @@ func isDirectiveWithCode(name []byte) bool {
 	return false
 }
 
+// readIfProse takes what the lexer has read as a string, a regex or a comment. Between JSX tags
+// it is none of those, and its braces hold code, as in <p>No "{query}" at http://{host}</p>.
+func (r *nameReader) readIfProse(start, end int) {
+	const furthestTag = 120 // This keeps the time linear, and is over a line of prose.
+	code := r.text[min(start, max(r.lastHiddenEnd, start-furthestTag)):start]
+	if bytes.IndexByte(code, '>') < 0 || bytes.IndexByte(r.text[start:end], '{') < 0 || r.text[start] == '`' || !r.isJSXText(start) {
+		r.lastHiddenEnd = end
+		return
+	}
+	whole := r.text
+	r.text = whole[:end]
+	for i := r.past(start, "{"); i < end; i = r.past(i, "{") {
+		i = r.pastInterpolation(i)
+	}
+	r.text = whole
+}
+
 // readComponent reads the scripts of a Vue or Svelte component, and the markup around them.
 func (r *nameReader) readComponent() {
 	done := 0

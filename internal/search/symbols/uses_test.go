@@ -60,6 +60,7 @@ func TestUses(t *testing.T) {
 		{Rust, "save", "macro_rules! save { () => {} }\n^save!();"},
 		{C, "run", "int ^run();\n#define GO ^run()\nint run() {}"},
 		{PHP, "run", "<?php function run($run) { ^run(); }"},
+		{JavaScript, "run", `<p>"{a}" "{^run()}"</p>; "<p>" + "{run}</p>"`},
 		{Shell, "do", "do-it; ^do"},
 	} {
 		var want []int
