@@ -1,7 +1,5 @@
 package roles
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"errors"
@@ -152,7 +150,6 @@ const fewThreads = 4
 func (r role) tuneRuntime() {
 	linguist.ShelveTokens()
 	go pages.PreferHugeCode()
-	go trying.Watch()
 	if os.Getenv("GOGC") == "" {
 		if r.hugePages {
 			headroom.PreferHugePages()

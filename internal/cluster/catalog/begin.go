@@ -1,7 +1,5 @@
 package catalog
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"time"
@@ -97,12 +95,6 @@ func (b beginning) mayBeProvisional() bool {
 		return false
 	}
 	meta := b.state.Meta()
-	if trying.On(trying.NoProvisional) {
-		return false
-	}
-	if at := b.proposedAt.Load(); trying.On(trying.BoldProvisional) && at != nil && time.Since(*at) < 7*time.Millisecond {
-		return meta.Leader == b.name && meta.Epoch+1 >= b.proposed.Load()
-	}
 	return meta.Leader == b.name && meta.Epoch >= b.proposed.Load()
 }
 

@@ -155,8 +155,6 @@ type replica struct {
 	appendedAt time.Time
 	// proposed is the epoch of the last entry that it has begun to append.
 	proposed atomic.Uint64
-
-	proposedAt atomic.Pointer[time.Time]
 	// overlap is set while that entry may be unapplied. Only lead uses it.
 	overlap *overlap
 	// applied fires after each entry.

@@ -225,7 +225,6 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 	}
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	r.proposedAt.Store(new(time.Now()))
 	r.proposed.Store(after.Epoch + 1)
 	entry, err := r.Log.Append(ctx, after, payload, anchor)
 	took := time.Since(began)

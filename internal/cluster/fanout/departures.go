@@ -1,7 +1,5 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"sync"
 	"sync/atomic"
@@ -58,20 +56,7 @@ func (d *departures) next(groups []*group) (wait time.Duration, rotation uint64)
 	defer d.mu.Unlock()
 	now := clock()
 	if d.last <= now {
-		gap := d.nextGap()
-		period := 8 * time.Millisecond
-		for _, s := range []trying.Setting{trying.HalfGap, trying.HalfGapAgain} {
-			if trying.On(s) {
-				gap, period = gap/2, period/2
-			}
-		}
-		if trying.On(trying.FewerOwners) {
-			period = period * 3 / 2
-		}
-		d.last, d.routes = max(now, d.last+gap), 0
-		if trying.On(trying.DepartTogether) {
-			d.last = now + period - time.Duration(time.Now().UnixNano())%period
-		}
+		d.last, d.routes = max(now, d.last+d.nextGap()), 0
 		d.count++
 	}
 	for _, g := range groups {
@@ -117,9 +102,6 @@ func (d *departures) forHedges(calls int) time.Duration {
 	defer d.mu.Unlock()
 	now := clock()
 	departure, early := max(0, d.last-now), hedgeStep-now%hedgeStep
-	if trying.On(trying.HedgeAtBulk) {
-		early = min(early, hedgeStep/4-now%(hedgeStep/4))
-	}
 	paidUntil := max(d.hedgesPaidUntil, now) + time.Duration(calls)*earlyHedgeEvery
 	if departure <= early || paidUntil > now+savedEarlyHedges*earlyHedgeEvery {
 		return departure

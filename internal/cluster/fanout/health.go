@@ -53,8 +53,6 @@ type health struct {
 	served int64
 	// latency is how long its brief calls have lately taken, or zero before the first.
 	latency time.Duration
-
-	restsUntil time.Duration
 }
 
 func (h *health) stateAt(now time.Duration) state {

@@ -1,7 +1,5 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"slices"
 	"time"
@@ -28,9 +26,6 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 		s.lateAfter = max(least, s.lateFactor()*took)
 	case answers == s.bulk() && s.brief && s.departures != nil:
 		fence := took + max(hedgeStep, took-s.median)
-		if trying.On(trying.HedgeAtBulk) {
-			fence = took + hedgeStep/4
-		}
 		s.lateAfter = max(least, min(s.lateAfter, fence))
 	default:
 		return
@@ -59,9 +54,6 @@ func (s *scatterer[Resp]) hedgeLate() {
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
 		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge())
-		if overdue && s.brief && s.departures != nil {
-			c.peer.update(func(h *health) { h.restsUntil = now + 100*time.Millisecond })
-		}
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)
@@ -107,8 +99,5 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
 func (c *call) spendHedge() bool {
 	twin := c.twin()
-	if trying.On(trying.ManyHedges) {
-		return twin == nil || twin.hedges.Spend(6*savedHedges)
-	}
 	return twin == nil || twin.hedges.Spend(savedHedges)
 }

@@ -1,7 +1,5 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"cmp"
 	"math"
@@ -36,9 +34,6 @@ type candidate struct {
 func (r *Route) appendCandidates(candidates []candidate, now time.Duration) []candidate {
 	for _, peer := range r.Peers {
 		h := peer.read()
-		if now < h.restsUntil && h.stateAt(now) == healthy && trying.On(trying.RestLatePeers) {
-			h.state, h.suspectUntil = suspect, h.restsUntil
-		}
 		candidates = append(candidates, candidate{peer, h.stateAt(now), h.latency})
 	}
 	return candidates

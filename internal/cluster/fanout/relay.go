@@ -1,7 +1,5 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"slices"
@@ -53,9 +51,6 @@ type relay[A response] struct {
 	refund int
 }
 
-// NearlyKey holds a function that gets a request's parts when all but two have come.
-type NearlyKey struct{}
-
 // delivery is all that a part brought.
 type delivery[A response] struct {
 	answers []A
@@ -86,12 +81,6 @@ func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdic
 		answers, verdict.Late = append(answers, d.answers...), append(verdict.Late, d.verdict.Late...)
 		if isMedian := ended == (len(portions)-1)/2; isMedian {
 			r.lateAfter.Store(int64(max(leastLatePart, r.plan.lateFactor()*(clock()-r.began))))
-			if r.plan.brief && trying.On(trying.EarlyRaces) {
-				r.lateAfter.Store(int64((clock() - r.began) * 3 / 2))
-			}
-		}
-		if nearly, ok := ctx.Value(NearlyKey{}).(func([]A)); ok && ended == max(0, len(portions)-3) {
-			nearly(answers)
 		}
 	}
 	roundSeconds.Observe((clock() - r.began).Seconds())
@@ -157,11 +146,6 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 	go func() { replies <- r.call(ctx, p) }()
 	review := time.NewTimer(leastLatePart)
 	defer review.Stop()
-	every := reviewPartsEvery
-	if trying.On(trying.EarlyRaces) {
-		every = 2 * time.Millisecond
-		review.Reset(16 * time.Millisecond)
-	}
 	for {
 		select {
 		case got := <-replies:
@@ -174,7 +158,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.isBypassed(p.owner) || r.isLate() && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
-		review.Reset(every)
+		review.Reset(reviewPartsEvery)
 	}
 }
 

@@ -1,7 +1,5 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 // roster is what one gateway makes of all, at one time. It never changes.
 type roster struct {
 	// gateways is in order of address, with nil for this one.
@@ -19,11 +17,8 @@ func (r *roster) ownerOf(route *Route, patience Patience) (to, bypassed *owner) 
 		return nil, nil
 	}
 	ranges := max(1, min(len(r.gateways), route.of/leastRange))
-	if trying.On(trying.FewerOwners) {
-		ranges = (2*ranges + 1) / 3
-	}
 	home := route.index * ranges / route.of
-	if r.inUse[home] || trying.On(trying.NoBypass) {
+	if r.inUse[home] {
 		return r.gateways[home], nil
 	}
 	return r.heirOf(route, home, ranges), r.gateways[home]

@@ -1,7 +1,5 @@
 package searcher
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"time"
@@ -45,7 +43,7 @@ func (b *Begun) answers(req *wire.BeginRequest) bool {
 //
 // Nobody is charged for a call that fails, so only a few cheap ones are made. For any other search the answer is nil.
 func (s *Searcher) BeginAhead(ctx context.Context, who *wire.Credentials, req *api.SearchRequest) (*Begun, error) {
-	if trying.On(trying.NoBeginAhead) || req.Cursor != "" || req.Snapshot != "" || !s.ahead.Allow() || !isCheapToBegin(req.Query) {
+	if req.Cursor != "" || req.Snapshot != "" || !s.ahead.Allow() || !isCheapToBegin(req.Query) {
 		return nil, nil
 	}
 	return s.askCatalog(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, TakesProvisional: true})

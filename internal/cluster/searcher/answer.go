@@ -37,9 +37,6 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	if j.namedAhead != nil && !slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(j.aheadIDs, id) }) {
-		<-j.namedAhead
-	}
 	repos, err := j.describeIDs(ctx, ids)
 	if err != nil {
 		return nil, err

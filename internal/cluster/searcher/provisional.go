@@ -1,7 +1,5 @@
 package searcher
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"errors"
@@ -65,10 +63,6 @@ func (j *job) holds() bool {
 
 // searchShards is Shards.Search, but finds nothing unless the job holds.
 func (j *job) searchShards(ctx context.Context, req *wire.SearchRequest, patience fanout.Patience) (*fanout.Found, fanout.Verdict) {
-	if trying.On(trying.NamesAhead) {
-		outer := ctx
-		ctx = context.WithValue(ctx, fanout.NearlyKey{}, func(parts []*fanout.Found) { j.nameAhead(outer, parts, int(req.Limit)) })
-	}
 	if j.confirmation == nil {
 		return j.Shards.Search(ctx, req, patience)
 	}

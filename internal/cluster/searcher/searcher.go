@@ -92,9 +92,6 @@ type job struct {
 	// shards lists those in scope that have answered every round so far.
 	shards []uint32
 	gaps   gaps
-	// namedAhead is closed when nameAhead's call has ended, and aheadIDs is what that asked for.
-	namedAhead chan struct{}
-	aheadIDs   []uint32
 	// rankedAt is the log's head at the first page, if this is a later one.
 	rankedAt uint64
 	// due is when the answer is due, or nil if it has no such time.

@@ -1,7 +1,5 @@
 package standin
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"net"
@@ -34,7 +32,6 @@ func (h Host) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go trying.Watch()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range h.Nodes {
 		group.Go(func() error {

@@ -110,7 +110,6 @@ func (t *Trial) play(ctx context.Context, player *load.Player, traffic load.Traf
 	})
 	run := player.Play(ctx, traffic)
 	metering.Wait()
-	dump(run.Samples)
 	for _, failure := range run.Failures[:min(3, len(run.Failures))] {
 		fmt.Fprintf(t.Progress, "%q\n", failure)
 	}

@@ -1,7 +1,5 @@
 package mux
 
-import "github.com/spur-search/spur/internal/base/trying"
-
 import (
 	"context"
 	"encoding/binary"
@@ -186,8 +184,6 @@ func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	flush := false
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
-	case together.running > 0 && trying.On(trying.ShortGroupWait):
-		c.link.hold(answer, time.Now().Add(time.Millisecond))
 	case together.running > 0:
 		c.link.hold(answer, time.Now().Add(groupWait))
 	default:
