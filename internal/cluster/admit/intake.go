@@ -53,8 +53,8 @@ type intake struct {
 
 func newIntake() intake {
 	return intake{
-		byGateways: throttle{tolerated: toleratedDelay, leastRate: leastOwnRate()},
-		byShards:   throttle{tolerated: toleratedWait, lasting: shardsLasting, leastRate: leastClusterRate},
+		byGateways: throttle{tolerated: toleratedDelay, leastRate: leastOwnRate(), fallRoot: 3, gentlestFall: 0.95},
+		byShards:   throttle{tolerated: toleratedWait, lasting: shardsLasting, leastRate: leastClusterRate, fallRoot: 10, gentlestFall: 0.99},
 	}
 }
 

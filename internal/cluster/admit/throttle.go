@@ -13,8 +13,8 @@ const (
 	throttleStep = 100 * time.Millisecond
 	// It begins at firstCeiling times the rate of the step that was overloaded, so that one stall refuses nobody.
 	firstCeiling = 1.5
-	// It falls by more for a longer delay, within these bounds.
-	gentlestFall, steepestFall, rise = 0.95, 0.85, 1.03
+	// These bound its change in one step.
+	steepestFall, rise = 0.85, 1.03
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
 	fewestDelays = 3
 	// The bound is lifted once it is unusedBy times what is asked for.
@@ -30,6 +30,9 @@ type throttle struct {
 	tolerated, lasting time.Duration
 	// leastRate is too little to be what fills the cores. If they are slow all the same, refusals wouldn't help.
 	leastRate float64
+	// The ceiling falls by the fallRoot-th root of the delay's excess, and to gentlestFall of itself or less.
+	// The later a change of rate shows in the delay, the gentler that must be, or the rate swings.
+	fallRoot, gentlestFall float64
 
 	// turns is nil while there is no overload. Otherwise its rate is the ceiling, or less while the delay is long.
 	turns   *rate.Limiter
@@ -116,7 +119,8 @@ func (t *throttle) adjust(step measure, now time.Time) {
 	case isLong && (isDraining || t.rateAt(step.delay) <= t.leastRate):
 		// A lower ceiling would add nothing now, and would leave the cores idle afterwards.
 	case isLong:
-		fall := max(steepestFall, min(gentlestFall, math.Cbrt(float64(t.tolerated)/float64(step.delay))))
+		excess := float64(step.delay) / float64(t.tolerated)
+		fall := max(steepestFall, min(t.gentlestFall, math.Pow(excess, -1/t.fallRoot)))
 		t.ceiling = max(t.leastRate, fall*t.ceiling)
 	default:
 		t.ceiling *= math.Pow(rise, float64(step.lasted)/float64(throttleStep))
