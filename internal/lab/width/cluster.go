@@ -28,9 +28,10 @@ import (
 const (
 	catalogs            = 3
 	processesPerMachine = 8
-	// A program runs up to processesPerHost stand-ins. With more threads than hostThreads, it would spend much of its CPU on waking them.
-	processesPerHost = 125
-	hostThreads      = "GOMAXPROCS=2"
+	// A program runs up to processesPerHost stand-ins. It has a thread for each searchesPerThread a second, and at least leastThreads.
+	// With more, it would spend much of its CPU on waking them.
+	processesPerHost                = 125
+	searchesPerThread, leastThreads = 300, 2
 )
 
 // The first port of each kind. A cluster has a loopback address of its own, so they are free.
@@ -235,6 +236,7 @@ func (c *cluster) startStandIns(nodes []*wire.Node) (last local.Process) {
 		host := &hosts[i%len(hosts)]
 		host.Nodes = append(host.Nodes, node)
 	}
+	hostThreads := fmt.Sprint("GOMAXPROCS=", max(leastThreads, int(c.Traffic.Searches/searchesPerThread)))
 	for _, host := range hosts {
 		host.SecretFile, host.Gateways = c.path("secret"), c.addresses(roleGateway)
 		last = c.startChild(local.Process{Role: roleShard, Name: host.Nodes[0].Name}, Child{Host: &host}, "env", hostThreads)
