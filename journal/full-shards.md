@@ -1,0 +1,47 @@
+# When the shards' cores are full
+
+This goes on from [bounding searches](bounding-searches.md), which was about the gateways' cores.
+
+## The problem
+
+A gateway held callers back only once it had a crowd of searches open, which is up to 256. Among 32 gateways none ever has, even if every search takes its whole timeout.
+We found that by arithmetic, for five times the peak. Eight real shard processes on one core, behind twelve gateways, then showed it.
+
+| Offered, a second, where about 250 fit | 400 | 800 |
+|---|---|---|
+| Good answers a second before | 45, nearly all at first | 14 |
+| With an intake that follows the median process's wait (c10f29e9) | 227 | 230 |
+
+**That wasn't enough on real machines.** With 504 processes and 16 gateways, both 1,100 and 2,000 searches a second gave 5% good answers. At 500 the shards' machines had been a third busy, so the lower rate should have fitted.
+Our test had put all processes on one core, so they were equally slow. Real machines differ, the slowest pair fills first, and then the cluster made its own work:
+
+| What happened at 1,100 a second | Why | Now |
+|---|---|---|
+| Each gateway bypassed 12 to 15 of the other 15, and first calls rose by a third | An owner that waited for one slow pair had delivered nothing, so it counted as stuck | A ping's answer says when a process last answered that owner |
+| They stayed bypassed | We think that trials lacked some shard, and so counted as undelivered | Any answered shard makes it only late |
+| A fifth of calls were hedged, and many answers lacked shards that were only busy | A ping waits in a full process's line too, so it looked silent | Silence proves nothing for four times the longest wait that a wide round has lately reported |
+| | Twins that were both slow hedged to each other | They are late only by their own usual time |
+| The intake never closed | The median call waited 68 ms, and one in ten 368 | It follows the busiest twentieth, and the busiest process with a wider margin |
+| Gateways were 90% busy, and their own bound stayed at its least | That was 120 a second for each, though each works on all searches | All together have at most 800 |
+
+A process also no longer begins a call that was cancelled while it waited, and an owner holds four times the parts before it refuses one.
+
+## The gain
+
+These changes weren't timed apart. The test is `spur up --gateways 8 --nodes 144 --shards 288` with `spur-lab corpus load --repos 8000`, on an idle machine. `taskset` deals the pairs of twins out to four sets of four cores, as 6 to 5 to 4 to 3.
+`spur-lab load --weak 0.05 --pushes 10` then offers each rate for 12 s, once.
+
+RESULTS
+
+## Tried, and left out
+
+| Tried | Result |
+|---|---|
+| Each gateway notes which processes say that they are busy | Only an owner hears that. A gateway that raced its part still called the pair missing, which the test showed |
+| Refusing once any one process waits 100 ms | On a busy machine the rate sat at its least. One sick pair could then have most searches refused, where they would only have been slow |
+
+## What is left
+
+- The signal doesn't say whose work fills the shards' cores. If pushes or other programs do, the cluster is held to as few as 60 searches a second.
+- A surge is admitted for at least 300 ms, so that one stall refuses nobody. Its first seconds still have answers that end with `budget`.
+- A query that needs more than its allowance gets little of a full core, so such queries are cut short most.
