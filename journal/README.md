@@ -98,6 +98,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
+| [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing. **Partly superseded by [owners-of-ranges](owners-of-ranges.md) and [placement-through-outages](placement-through-outages.md)** |

@@ -37,6 +37,21 @@ The queue already gave turns to whoever had used and pressed least, and the inta
 
 A search used to wait for half of its timeout. Refusing sooner in every case would turn away a few hundred clients that each wait for their last answer, and that the gateway can serve. So the wait is cut to a tenth only while more wait than can begin in 250 ms.
 
+## A longer gap, and a ceiling that doesn't fall in vain
+
+A lone gateway of two cores, in front of 1,000 stand-ins, still delivered only 77% of its capacity. Its profile showed that refusals took under 4% of its CPU, and packets and feeding most of the rest, however few the searches were.
+A trace of the controller showed the ceiling falling to its least while a queue drained, and the cores then idling for 4 s.
+
+| On an idle machine, three runs at once | Capacity, a second | Delivered at three times that |
+|---|---|---|
+| 483bcdae, three runs | 83 to 139 | 135 to 140 |
+| With fewer collections of garbage, six runs | 107 to 141 | 112 to 188 |
+| The gap grows to 50 ms on full cores, six runs | 147 to 262 | 165 to 230 |
+| To 75 ms, six runs | 190 to 285 | 184 to 248 |
+| **And the ceiling stays while the delay falls or the rate is at its least,** and a larger departure's own wait doesn't count (271dec19) | 304, 266, 313 | 218, 246, 290 |
+
+So the share of capacity had been a poor measure: the old controller also refused too much while the capacity was being found. Stretching the gap from a wait of 10 ms on, and not 30, doubled the median at half of the capacity, since a departure alone makes that wait.
+
 ## What is left
 
 The signal doesn't say whose work fills the cores. If pushes or another program do, searches are held to as few as 30 a second on each gateway. That floor [now follows its cores](stuttering-gateways.md).

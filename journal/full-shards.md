@@ -31,7 +31,21 @@ A process also no longer begins a call that was cancelled while it waited, and a
 These changes weren't timed apart. The test is `spur up --gateways 8 --nodes 144 --shards 288` with `spur-lab corpus load --repos 8000`, on an idle machine. `taskset` deals the pairs of twins out to four sets of four cores, as 6 to 5 to 4 to 3.
 `spur-lab load --weak 0.05 --pushes 10` then offers each rate for 12 s, once.
 
-RESULTS
+| Offered, a second, where nearly 500 fit | 400 | 600 | 900 | 1,500 |
+|---|---|---|---|---|
+| 483bcdae: good answers a second | All | | 45, and none after 2 s | |
+| 271dec19 | All but 0.23% | 419 | 291 | 263 |
+| Of those that it admitted, ended with `budget` | 0 | 1% | 4% | 3% |
+
+No answer then lacked a shard, where a quarter had, and hedges fell from 29% of the calls to 9%. The refusals at 400 came in a slow spell, of a kind that the old build sat out with waits of up to 0.7 s.
+
+The rate swung between 200 and 490, about every 4 s, since a wait is heard half a second late. So the ceiling for shards now falls by the tenth root of the excess, and not the third (3782b857).
+In a model with that lag, which isn't kept, the good answers at those three overloads rose from 484, 450 and 406 a second to 517, 482 and 483. A slower rise, or a ceiling no lower than the recent rate, gained about as much.
+
+## Pairs that wake
+
+On real machines, pairs that had been stopped for 15 s gave a p99 of 907 ms in the second after they woke. Every search had gone on calling them, so they likely woke to a long line. A pair that is given up now gets only pings.
+One machine didn't show that second, at 30 searches a second, so the cause isn't proved.
 
 ## Tried, and left out
 

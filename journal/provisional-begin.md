@@ -44,3 +44,7 @@ Those two runs were of a version that held back only once etcd had confirmed the
 - **The wait for a departure rose from 11 to 19 ms at p99.** A cancelled round went on to ask directly for what its owners hadn't delivered. It sent nothing, but counted all routes into the next gap. Any client that hung up did the same. `TestACancelledSearchDelaysNoOther` shows it.
 
 With both mended, the run on one machine had 1,368 answers that held and none that was replaced.
+
+## Its gain alone
+
+[A run that switched it on and off](serial-steps-of-a-search.md#fourteen-settings-in-one-run) showed no gain at the median, within 3%, which was 1.5 ms. We had expected about 1 ms.

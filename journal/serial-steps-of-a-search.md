@@ -41,8 +41,8 @@ Packets now allocate nothing in the socket, and a wide cluster's gateway has fou
 
 ## Fourteen settings in one run
 
-Two runs on real machines differ by more than most changes gain, since other tenants come and go. So TRYHASH, which the next commit reverts, switched fourteen settings at random every half second, in all processes by their clocks.
-We fitted each one's effect on those slots' quantiles, against the nine slots around each. The run had 120 s of the peak on 1,008 shards with 107 GB, in 504 processes behind 8 gateways. Its p50 was 51 ms.
+Two runs on real machines differ by more than most changes gain, since other tenants come and go. So 6f33627d, which the next commit reverts, switched fourteen settings at random every half second, in all processes by their clocks.
+We fitted each one's effect on those slots' quantiles, against the nine slots around each. The run was of 7d13a5cb with that change. It had 120 s of the peak on 1,008 shards with 107 GB, in 504 processes behind 8 gateways. Its p50 was 51 ms.
 
 | Setting | p50, ±2.5% | p90, ±3.2% |
 |---|---|---|

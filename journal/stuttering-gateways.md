@@ -76,4 +76,6 @@ A stutterer also still feeds its shard processes, which delays pushes and no sea
 With these changes (38899b19, 270 s, other machines), the peak had a p50 of 43 ms and a p99 of 118 at the clients, and no search was given up. While one gateway lost 36 to 52% of its CPU, the gateways' p99 was 107 to 139, where it had been 180 to 250.
 What remains is the calm path. A call takes 4.7 ms outside its handler, a departure's slowest 9.4, a part 17, and the slowest of eight parts 28.
 
+[A later run](serial-steps-of-a-search.md#fourteen-settings-in-one-run) switched bypassing on and off. Without it, the median was 10% longer.
+
 On the benchmark, the calm p99 is still 125 to 168 ms on a quiet host. A departure's calls there take 55 ms at p90, against 19 on real machines. The stand-ins' programs are the likely cause, since twins share one, and its collections of garbage defeat both hedges and races.
