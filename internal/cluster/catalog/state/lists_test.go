@@ -1,10 +1,12 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
@@ -112,6 +114,35 @@ func TestAPrefixListsOnlyReadableNames(t *testing.T) {
 		h.write(&wire.Batch{}, setReaders(fmt.Sprint("other/", i), "user:ann"))
 	}
 	check()
+}
+
+// nameWalks counts the walks through the table of all names.
+type nameWalks struct {
+	pebble.Reader
+	count int
+}
+
+func (w *nameWalks) NewIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	if bytes.HasPrefix(bounds.LowerBound, in(tableName)) {
+		w.count++
+	}
+	return w.Reader.NewIter(bounds)
+}
+
+func TestAGuessAtAPrivateOwnersRepositoryWalksNoNames(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("acme/merger", "user:bob"))
+	for i := range 20 {
+		h.write(&wire.Batch{}, setReaders(fmt.Sprint("other/", i), "user:ann"))
+	}
+	require.NoError(t, h.Read(func(v *View) error {
+		walks := &nameWalks{Reader: v.from}
+		v.from = walks
+		page, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
+		require.Empty(t, page.GetRepos())
+		require.Zero(t, walks.count)
+		return err
+	}))
 }
 
 func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {

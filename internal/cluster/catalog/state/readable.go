@@ -28,7 +28,7 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))
 	from, to := listedNames(req)
-	repos := list.readableBetween(req.Owner, from, to, limit+1)
+	repos := list.readableBetween(listedOwner(req), from, to, limit+1)
 	rowOf := v.briefRepo
 	if who.admin {
 		rowOf = v.Repo
@@ -48,6 +48,14 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	resp.Mirrored = v.mirrors.describe(resp.Repos, at)
 	resp.Damaged = v.damagedAmong(resp.Repos, v.meta.Visible)
 	return resp, nil
+}
+
+// listedOwner returns the owner that a request or its prefix names, or "". Its readable repositories can be listed without passing its other names.
+func listedOwner(req *wire.ListReadableRequest) string {
+	if owner, _, isWhole := strings.Cut(req.Prefix, "/"); isWhole {
+		return owner
+	}
+	return req.Owner
 }
 
 // listedNames returns the range of the names' keys that have a request's owner and prefix, and follow its last page. It may be empty.
