@@ -109,6 +109,7 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 }
 
 func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
+	tier.Integration(t)
 	// Each comes between the push's first rehearsal and its entry, which it may add to.
 	for name, meanwhile := range map[string]func(w *world, entry *wire.Update){
 		"as it was staged": func(*world, *wire.Update) {},
