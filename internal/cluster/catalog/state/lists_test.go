@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func (h *history) readablePage(user string, req *wire.ListReadableRequest, at time.Time) (page *wire.ListReadableResponse) {
@@ -129,20 +130,30 @@ func (w *nameWalks) NewIter(bounds *pebble.IterOptions) (*pebble.Iterator, error
 	return w.Reader.NewIter(bounds)
 }
 
-func TestAGuessAtAPrivateOwnersRepositoryWalksNoNames(t *testing.T) {
+// walksForAGuess counts those that ann's guess at a hidden name of acme takes, if she can read 20 repositories of some owner.
+func walksForAGuess(t *testing.T, annsOwner string) int {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setReaders("acme/merger", "user:bob"))
 	for i := range 20 {
-		h.write(&wire.Batch{}, setReaders(fmt.Sprint("other/", i), "user:ann"))
+		h.write(&wire.Batch{}, setReaders(fmt.Sprint(annsOwner, "/", i), "user:ann"))
 	}
+	walks := new(nameWalks)
 	require.NoError(t, h.Read(func(v *View) error {
-		walks := &nameWalks{Reader: v.from}
-		v.from = walks
+		walks.Reader, v.from = v.from, walks
 		page, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
 		require.Empty(t, page.GetRepos())
-		require.Zero(t, walks.count)
 		return err
 	}))
+	return walks.count
+}
+
+func TestAGuessAtAPrivateOwnersRepositoryWalksNoNames(t *testing.T) {
+	require.Zero(t, walksForAGuess(t, "other"))
+}
+
+func TestAGuessAmongManyReadableRepositoriesWalksNoNames(t *testing.T) {
+	knownbug.Expect(t, "the time of a list tells how many hidden names begin in a chosen way")
+	require.Zero(t, walksForAGuess(t, "acme"))
 }
 
 func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
