@@ -90,7 +90,7 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
-	cfg := gateway.Config{Queue: admit.New(), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
+	cfg := gateway.Config{Queue: admit.New(), Signer: p.Trust.Signer, Log: p.Log, Metrics: prometheus.DefaultRegisterer}
 	cfg.Admin, err = auth.LoadAdminTokens(f.adminTokenFile)
 	if err != nil {
 		return err

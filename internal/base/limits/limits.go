@@ -42,6 +42,8 @@ const (
 	RefilingTime = 45 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
+	// PrefixRepos is the most readable repositories among which a list looks for a prefix. The catalog reads a row of each.
+	PrefixRepos = 10_000
 	// Syncs bounds the reports that the catalog looks through for each search.
 	Syncs = 10_000
 )

@@ -40,7 +40,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 
 		limits.RepoNameBytes, api.MaxRefBytes, api.MaxRefs, limits.RepoRefFilesPerShard, limits.MostRepoRefFiles, limits.RefFilesPerShard, api.MaxRefsInScope,
 		limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
-		int64(limits.GrantWaitTime), int64(limits.RefilingTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.Syncs, api.MaxSyncList,
+		int64(limits.GrantWaitTime), int64(limits.RefilingTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.PrefixRepos, limits.Syncs, api.MaxSyncList,
 
 		limits.ReadRequestBytes, limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
 	}, stated)

@@ -113,6 +113,7 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 	c.node = node.Config{Dir: t.TempDir(), Pool: pool, Store: store, Catalog: catalogs, CheckpointEvery: time.Hour}
 
 	c.cfg = Config{
+		Signer:  rpc.NewSigner("the cluster's secret"),
 		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Store: store, Trees: tree.NewStore(store, 1<<24),
 		Survey: shards.Survey, Admin: adminTokens(t), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}

@@ -76,7 +76,9 @@ type Config struct {
 	Store    objstore.Store
 	Trees    *tree.Store
 
-	Admin *auth.AdminTokens
+	// Signer signs the cursors of lists of repositories.
+	Signer auth.Signer
+	Admin  *auth.AdminTokens
 	// JWT is nil unless the code host's JWTs are accepted.
 	JWT *auth.JWTVerifier
 	// Provider is nil unless users sign in at one.

@@ -21,7 +21,7 @@ func (s *Server) listReadable(c *call) error {
 		return p.err
 	}
 	req := &wire.ListReadableRequest{Credentials: c.who.Credentials(), Owner: owner, Prefix: p.Get("prefix"), Limit: uint32(limit)}
-	err := parsePlace(p.Get("cursor"), req)
+	err := s.parsePlace(p.Get("cursor"), req)
 	if err != nil || limit < 0 || limit > limits.RepoPage {
 		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
 			"limit must be between 1 and %d, and cursor that of the page before", limits.RepoPage)
@@ -39,21 +39,34 @@ func (s *Server) listReadable(c *call) error {
 		return err
 	}
 	c.trail.found(len(page.Repos))
-	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: formatPlace(page)})
+	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: s.formatPlace(page)})
 }
 
+// placePurpose keeps the signature of a list's cursor from passing for any other.
+const placePurpose = "list of repositories\n"
+
 // formatPlace returns the cursor that follows a page: its last name, and the epoch of that name.
-func formatPlace(page *wire.ListReadableResponse) string {
+// It is signed, since the time of a list from a made-up name would tell which hidden names follow that.
+func (s *Server) formatPlace(page *wire.ListReadableResponse) string {
 	if len(page.Last) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s.%d", base64.RawURLEncoding.EncodeToString(page.Last), page.NamesAt)
+	place := fmt.Sprintf("%s.%d", base64.RawURLEncoding.EncodeToString(page.Last), page.NamesAt)
+	return base64.RawURLEncoding.EncodeToString(s.cfg.Signer.Sign(placePurpose+place)) + "." + place
 }
 
-func parsePlace(cursor string, req *wire.ListReadableRequest) error {
-	name, epoch, _ := strings.Cut(cursor, ".")
+func (s *Server) parsePlace(cursor string, req *wire.ListReadableRequest) error {
+	if cursor == "" {
+		return nil
+	}
+	encoded, place, _ := strings.Cut(cursor, ".")
+	signature, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || !s.cfg.Signer.Signed(placePurpose+place, signature) {
+		return errors.New("this cluster didn't give that cursor")
+	}
+	name, epoch, _ := strings.Cut(place, ".")
 	var badName, badEpoch error
 	req.After, badName = base64.RawURLEncoding.DecodeString(name)
-	req.NamesAt, badEpoch = strconv.ParseUint(cmp.Or(epoch, "0"), 10, 64)
+	req.NamesAt, badEpoch = strconv.ParseUint(epoch, 10, 64)
 	return errors.Join(badName, badEpoch)
 }

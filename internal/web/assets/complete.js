@@ -1,5 +1,5 @@
 // Completes repo: in the search box, with the repositories that the reader may read.
-import { call } from "./api.js";
+import { call, Refusal } from "./api.js";
 import { byId, fill, h } from "./dom.js";
 import { latestOnly, typingPause } from "./tasks.js";
 
@@ -45,7 +45,11 @@ let firstNames;
  * @param {AbortSignal} signal
  */
 async function namesFor(typed, signal) {
-  const names = await readableNames(typed, mostNames, signal);
+  const names = await readableNames(typed, mostNames, signal).catch((error) => {
+    // Among very many repositories, the server needs the owner and its slash.
+    if (error instanceof Refusal && error.code === "too_large") return [];
+    throw error;
+  });
   if (names.length > 0) return names;
   firstNames ??= await readableNames("", searchedNames, signal);
   return firstNames.filter((name) => name.toLowerCase().includes(typed)).slice(0, mostNames);

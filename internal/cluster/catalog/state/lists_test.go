@@ -9,8 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func (h *history) readablePage(user string, req *wire.ListReadableRequest, at time.Time) (page *wire.ListReadableResponse) {
@@ -152,8 +153,22 @@ func TestAGuessAtAPrivateOwnersRepositoryWalksNoNames(t *testing.T) {
 }
 
 func TestAGuessAmongManyReadableRepositoriesWalksNoNames(t *testing.T) {
-	knownbug.Expect(t, "the time of a list tells how many hidden names begin in a chosen way")
 	require.Zero(t, walksForAGuess(t, "acme"))
+}
+
+func TestAPrefixAmongTooManyRepositoriesNeedsItsOwner(t *testing.T) {
+	h := newHistory(t)
+	commands := []*wire.Command{setReaders("acme/api", "user:ann")}
+	for i := range limits.PrefixRepos {
+		commands = append(commands, setReaders(fmt.Sprint("other/", i), "user:ann"))
+	}
+	h.write(&wire.Batch{}, commands...)
+	err := h.Read(func(v *View) error {
+		_, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "ac", Limit: 1}, dawn)
+		return err
+	})
+	require.True(t, api.HasCode(err, api.CodeTooLarge), "%v", err)
+	require.Len(t, h.readablePage("ann", &wire.ListReadableRequest{Prefix: "acme/", Limit: 1}, dawn).Repos, 1)
 }
 
 func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {

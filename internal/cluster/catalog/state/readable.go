@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -27,8 +29,10 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	}
 	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))
-	from, to := listedNames(req)
-	repos := list.readableBetween(listedOwner(req), from, to, limit+1)
+	repos, err := list.find(req, limit+1)
+	if err != nil {
+		return nil, err
+	}
 	rowOf := v.briefRepo
 	if who.admin {
 		rowOf = v.Repo
@@ -50,7 +54,7 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	return resp, nil
 }
 
-// listedOwner returns the owner that a request or its prefix names, or "". Its readable repositories can be listed without passing its other names.
+// listedOwner returns the owner that a request or its prefix names, or "".
 func listedOwner(req *wire.ListReadableRequest) string {
 	if owner, _, isWhole := strings.Cut(req.Prefix, "/"); isWhole {
 		return owner
@@ -85,6 +89,26 @@ type listing struct {
 
 func (s listing) includes(repo uint32) bool { return s.mayRead(repo) && s.visible.mayKnow(repo) }
 
+// find returns the first repositories that a request lists: as many as are wanted, or more, or all.
+//
+// A walk through the names takes longer for each hidden one that it passes. A caller who could choose where it begins could so
+// spell hidden names out. Therefore a prefix is looked for only among the caller's own repositories, and gateways sign the places that lists go on from.
+func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, error) {
+	from, to := listedNames(req)
+	if bytes.Compare(from, to) >= 0 {
+		return nil, nil
+	}
+	if req.Prefix == "" || s.reader.Admin {
+		return s.readableBetween(req.Owner, from, to, wanted), nil
+	}
+	ids, ok := s.audienceRepos(listedOwner(req), limits.PrefixRepos)
+	if !ok {
+		return nil, api.Errorf(api.CodeTooLarge, "Begin the prefix with an owner and a slash, or list without it.",
+			"a prefix is looked for in at most %d repositories", limits.PrefixRepos)
+	}
+	return s.sortedBetween(ids, from, to), nil
+}
+
 // listGrowth is how many times more rows each try of readableBetween may read than the last.
 const listGrowth = 4
 
@@ -93,9 +117,6 @@ const listGrowth = 4
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
 func (s listing) readableBetween(owner string, from, to key, wanted int) []*wire.Repo {
-	if bytes.Compare(from, to) >= 0 {
-		return nil
-	}
 	for rows := listGrowth * wanted; ; rows *= listGrowth {
 		if ids, ok := s.audienceRepos(owner, rows); ok {
 			return s.sortedBetween(ids, from, to)
