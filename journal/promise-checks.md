@@ -19,7 +19,7 @@ Every node was its own process. They were killed, paused, cut off, and given old
 | Seven, from bc0f07d to d18afee | 26 | 537 | 92,534 | 46,258 writes | No loss, leak or wrong answer. On overloaded cores, 20 cheap searches ended with `budget` and two counts got 503. Set cases found two bugs, since mended. [The details](#the-twelfth-check) |
 | Five, from 5e0b4b27 to 6f35577e | 23 | 625 | 137,637 | 59,612 writes | No loss, leak or wrong answer. One run on overloaded cores had 62 searches with `budget`, two counts with 503 and one needless gap. Reading found two bugs, since mended. [The details](#the-thirteenth-check) |
 | Eleven, from aa5f140e to 24619ef7 | 21 | 570 | 86,938 | over 36,757 writes | Two exact counts that were wrong, in a build that rehearsed nearly every change of access. Reading and set cases found two leaks and deleted text that stayed too long. All have fixes. [The details](#the-fourteenth-check) |
-| Seven, from 462329ce to bb76cea6 | 24 | 627 | 115,503 | 39,752 writes | No loss, leak or wrong answer in the records. Set cases found a recovery that never ended and false mismatches in `spur verify`, both mended, and a list whose time tells of hidden names, which is open. [The details](#the-fifteenth-check) |
+| Eight, from 462329ce to 75260dcd | 29 | 774 | 139,577 | 47,584 writes | No loss, leak or wrong answer in the records. Set cases found a recovery that never ended, false mismatches in `spur verify`, and a list whose time told of hidden names. All three were mended. [The details](#the-fifteenth-check) |
 
 In the second check, some answers lacked a shard that had a sound replica: 12 on overloaded cores, 108 during recoveries, and 11 under faults of a gateway or the store. They were counted as missing, and weren't traced.
 In the third, 467 did during recoveries and 16 under a lossy or slow gateway, and none in 27 single faults. It never had free cores, and 13 cheap first pages ended with `budget`; no control was run.
@@ -33,7 +33,7 @@ The tenth had a new recorder, and calls broken only what it saw. The eleventh ra
 That oracle lets pass any inexact count, needless missing shards under overlapping faults, any damage or early 410 in a run that harms the store, and unreported lag once over 100 repositories lag.
 Other testers took the clients and the operator's tools, which these recorders don't cover. Each bug that they found has its page here.
 
-| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to 6f35577e | aa5f140e to 24619ef7 | 462329ce to bb76cea6 |
+| | Promise | 46a083b | d2a30ab, then 26f86f9 | f682b89, then ee5dd66 | e0e21f5 to 6b107ca | ff396e4, then 8a4c865 | 814191b to 9f32599 | a13e598 to 21a3b8a | be25f9e to a35994e | fa46ac9 to aa4ac08 | dd59b8e to 30b5e7c | c76b20a, then 99d088a | bc0f07d to d18afee | 5e0b4b27 to 6f35577e | aa5f140e to 24619ef7 | 462329ce to 75260dcd |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
 | 1 | Every returned line matches the query, at the reported number, with the reported text, and every returned location satisfies the whole query. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held | held | held |
 | 2 | Each repository is shown at exactly one commit in an answer, and at the same commit in all pages, exports, counts, files and folders at one snapshot. | held | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
@@ -83,7 +83,7 @@ Other testers took the clients and the operator's tools, which these recorders d
 | 46 | No result, file, folder, state, or entry in `commits`, `lag`, `damaged`, groups or lists comes from a repository that the caller couldn't read during the request. | broken | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
 | 47 | Once a change of access or of a team, a rename or a deletion is answered, it holds on every gateway for every later request, even with an older cursor or snapshot. | broken | broken, then held | held | broken, then held | held | held | held | held | held | held | held | held | held | broken, then held | held |
 | 48 | A cursor or a snapshot shows only repositories that the caller could read both then and now. | held | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
-| 49 | An unreadable repository looks like an absent one, and adds nothing to any count, reason, hint, suggestion or refusal. It may change `took_ms`, and whether a search reaches its timeout. | held | held | held | broken | held | held | broken | broken | broken | held | broken | held | in part | broken, then in part | broken |
+| 49 | An unreadable repository looks like an absent one, and adds nothing to any count, reason, hint, suggestion or refusal. It may change `took_ms`, and whether a search reaches its timeout. | held | held | held | broken | held | held | broken | broken | broken | held | broken | held | in part | broken, then in part | broken, then in part |
 | 50 | Readers whom a repository's own settings add never see a commit that was replaced before. Until the earlier pushes are searchable, its commit is `""` for them and `lag` lists it. Who is new goes by the teams at the change. | held | held | held | held | held | held | held | held | held | held | held | held | held | held | held |
 | 51 | With no such change pending, someone who joins a team that reads a repository sees it at once. One who is held back is told so in `lag`. | held | held | held | held | held | held | held | held | held | held | held | held | held | held | in part |
 | 52 | A change that adds readers waits at most 10 s for earlier pushes, and then answers `pending: true`. A removal holds at once. | not checked | broken, then held | held | broken, then held | held | broken, then held | held | held | held | held | held | not checked | not checked | not checked | held |
@@ -338,10 +338,10 @@ The test of a huge repository's step now rehearses it first, with a quarter of t
 
 ## The fifteenth check
 
-This one followed deferred refiling, tokens that a search itself identifies, and following code. It ran on six shared cores, and on 16 for its last two sets.
+This one followed deferred refiling, tokens that a search itself identifies, and following code. It ran on six shared cores, and on 16 for its last three sets.
 The recorder gained `uses:`, `is:fork`, outlines, definitions, lists by prefix, tokens that change all the time, stuttering processes and floods of searches.
 
-An *eager* build deferred the refiling of any repository with one file for each shard, and its leader could be told to end none. That held a brief state open, and both mended bugs were found in it.
+An *eager* build deferred the refiling of any repository with one file for each shard, and its leader could be told to end none. That held a brief state open, and two of the bugs were found in it.
 The oracle now lets a huge repository rank by its recent settings. It lets a new reader lack one only while `lag` says so, and a change is unanswered or has said `pending`.
 It caught 159 of 164 planted errors. An earlier form let any age of such a lag pass, so the records until then were judged again.
 
@@ -354,7 +354,7 @@ It caught 159 of 164 planted errors. An earlier form let any age of such a lag p
 | 150 clients that search and 24 that push as fast as they can, under faults | e7354437, 013f5733 | 71007, 71014 | Held. The flood's own answers weren't checked |
 | `spur-lab check` under partitions | e7354437 | 71008 | Held |
 | 192 shards on 96 processes, whose ranges' owners stuttered, died and were cut off one way | 914a1024 | 71012 | Held. 23 searches ended with `budget` under faults |
-| **The last two sets:** partitions with a split, a huge monorepo, pending pushes, recoveries, and `spur-lab check` | 2e7784fc, bb76cea6 | 383871 to 383875, 391751 to 391755 | Held |
+| **The last three sets:** partitions with a split, a huge monorepo, pending pushes, recoveries, and `spur-lab check` | 2e7784fc, bb76cea6, 75260dcd | 383871 to 383875, 391751 to 391755, 394721 to 394725 | Held |
 
 These set cases aren't in the totals.
 
@@ -379,8 +379,9 @@ No answer had a `damaged` repository, and no run reached the peak's rate.
 
 - [A recovery waited for ever for a refiling,](bugs/recovery-waited-for-a-refiling.md) so a backup from that moment couldn't be restored. 914a1024 mended it.
 - `spur verify` reported false mismatches while a deletion awaited its refiling. The same commit mended that.
-- **A list's time tells of hidden names.** This is [open](../docs/known-issues.md), and is all that breaks promise 49. Once a caller can read more than a few pages of an owner's repositories, the list walks all names in its range, and a prefix or a made-up cursor chooses that range.
-  Among 3,000 public repositories, a prefix of 2,000 private names took 2.45 ms against 1.22, and one of 40 took 1.28 against 1.19. One name didn't show in 500 tries. A cure needs an index by readers and name.
+- **A list's time told of hidden names.** Once a caller could read more than a few pages of an owner's repositories, the list walked all names in its range, and a prefix or a made-up cursor chose that range.
+  Among 3,000 public repositories, a prefix of 2,000 private names took 2.45 ms against 1.22, and one of 40 took 1.28 against 1.19. One name didn't show in 500 tries.
+  Since 75260dcd a prefix is looked for only among the caller's repositories, and cursors are signed. All those prefixes then took 5.40 to 5.46 ms. A list with no prefix still passes the hidden names between two readable ones.
 
 **Mistakes of the check itself.** Seeds 71001 and 71002 first failed because the oracle took `is:fork` to narrow a count's refs and the lag. In 71009 the recorder signed in with a token that a recovery had ended.
 In 71005 a paused process died of SIGHUP at about the time that the shell which began the run ended. 71013 repeated that run apart from any shell. The first set cases asked for too long a timeout, and compared only refusals.
