@@ -116,3 +116,8 @@ Pages have 100 files with their matching lines, and 16 clients ask at once. CPU 
 - The VM's host is shared, and the same run's CPU varies by 30%. Two more seeds ran at a higher load average and are left out. In both, e3d636f took the most CPU and had the longest p99.
 - The core is always full here. Brief searches then go first, so the median falls and costly searches wait long.
 - These runs check that lines match, but not that answers are complete. They have no pushes, and leave out the client's side of a push.
+
+## With a signed-in caller
+
+ed559476 answered 231 pages and 26 exports a second, where Zoekt answered 8.1 and 5.8. With another seed, [c5f2400a](../docs/performance/zoekt.md) had 25 and 2.9 times Zoekt's rates, in place of those 28 and 4.4.
+We didn't find out why its lead in exports was smaller.
