@@ -156,6 +156,9 @@ func (o *Org) Login(ctx context.Context, path string) (*url.Userinfo, error) {
 	return url.UserPassword("oauth2", token), nil
 }
 
+// PagesOf is about how many requests a listing of so many repositories takes.
+func PagesOf(repos int) int { return repos/pageSize + 1 }
+
 // ListingTime is how much of the host's rate limit a listing of so many repositories uses up. It matters only on GitHub's cloud.
 func (o *Org) ListingTime(repos int) time.Duration {
 	if !isGitHubCloud(o.root) {

@@ -395,7 +395,7 @@ func (w *model) push(f *facts, a push) error {
 		hasItsID := strconv.Itoa(w.ownerOf[commit].id) == repo.Origin.HostID
 		isSame := hasItsID || w.ownerOf[commit] == w.ownerOf[gitpush.LastCommit(&repo)]
 		w.require(len(seen.Readers) == 0 || isSame, "readers get no other repository's commit")
-		w.require(hasItsID || !f.target.isOld || f.target.listed == nil, "an old listing gives no commit another repository's id")
+		w.require(hasItsID || f.target.listed == nil, "no commit gets another repository's id")
 		repo.AcknowledgedCommit, repo.Origin.Place = commit, f.origin.Place
 		w.put(repo)
 	}

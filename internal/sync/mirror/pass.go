@@ -27,12 +27,12 @@ func (m *Mirror) pass() {
 	}
 	// The longest unchecked go first, or a host's rate limit would stop each pass at the same repository.
 	targets := slices.SortedStableFunc(slices.Values(m.plan.Load().targets), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
-	byHost := map[string][]*record{}
+	byHost := map[string][]target{}
 	for _, t := range targets {
-		byHost[t.remote.address()] = append(byHost[t.remote.address()], t.record)
+		byHost[t.remote.address()] = append(byHost[t.remote.address()], t)
 	}
-	for host, records := range byHost {
-		m.jobs.pollHost(host, m.latestJobs(records))
+	for host, ofHost := range byHost {
+		m.jobs.pollHost(host, m.jobsOfHost(ofHost))
 	}
 }
 
@@ -52,10 +52,13 @@ func (m *Mirror) learnEpoch(ctx context.Context) error {
 }
 
 // latestJobs yields a job for each record that still has a target when its turn comes. A slow host's turns outlast their pass.
-func (m *Mirror) latestJobs(records []*record) iter.Seq[job] {
+// The batch may be nil.
+func (m *Mirror) latestJobs(records []*record, b *batch) iter.Seq[job] {
 	return func(yield func(job) bool) {
 		for _, r := range records {
-			if t, isListed := m.plan.Load().targetOf[r]; isListed && !yield(m.syncJob(t)) {
+			t, isListed := m.plan.Load().targetOf[r]
+			t.batch = b
+			if isListed && !yield(m.syncJob(t)) {
 				return
 			}
 		}
@@ -66,6 +69,9 @@ func (m *Mirror) syncJob(t target) job {
 	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error {
 		began := time.Now()
 		err := m.follow(ctx, t, mirroring)
+		if errors.Is(err, errHeld) {
+			return nil
+		}
 		t.from.health.noteCheck(cmp.Or(t.record.get().Name, t.name), began, err)
 		return err
 	}}

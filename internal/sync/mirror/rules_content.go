@@ -124,16 +124,18 @@ func (f *facts) recordedOrigin() api.Origin {
 	return f.repo.Origin
 }
 
-// confirmListing asks the host again before a new commit goes to readers of the old one. Since the
+// confirmListing asks the host again between a fetch and its push. Since the
 // listing, the repository may have turned private, or another may have taken its path.
 func confirmListing(f *facts) action {
 	listed := f.target.onHost()
-	// A first import would use up the host's rate limit, and has no readers yet.
-	isNew := f.repo == nil && f.known.Name == "" && !f.target.isOld
-	isUnchanged := f.repo != nil && (f.fetched.head == "" || f.fetched.head == f.repo.AcknowledgedCommit)
+	if listed == nil || f.pushed != nil {
+		return nil
+	}
+	isConfirmed := f.repo == nil && f.target.confirmed.covers(listed.Repo, f.fetched)
+	isUnchanged := f.repo != nil && (f.fetched.head == "" && gitpush.IsBlank(f.repo) || f.fetched.head == f.repo.AcknowledgedCommit)
 	refs, _ := f.refPlan() // followRefs reports a failure.
 	switch {
-	case listed == nil || isNew || (isUnchanged && len(refs.Push) == 0) || f.pushed != nil:
+	case isConfirmed, isUnchanged && len(refs.Push) == 0:
 		return nil
 	case f.relisted == nil:
 		return relist{}

@@ -12,6 +12,8 @@ type job struct {
 	// name and origin are for the log.
 	name, origin string
 	do           func(context.Context) error
+	// mustRun has a poll follow the repository's running job, where another would be passed over.
+	mustRun bool
 }
 
 // hostsAtOnce is how many hosts' worth of polls may run. So many must hang before they hold up another.
@@ -85,6 +87,9 @@ func (s *scheduler) poll(j job) <-chan struct{} {
 	s.pollSlots <- struct{}{}
 	if !s.occupy(j.record, nil) {
 		<-s.pollSlots
+		if j.mustRun {
+			s.urge(j)
+		}
 		close(done)
 		return done
 	}

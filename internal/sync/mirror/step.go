@@ -187,6 +187,9 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.lookAgain(ctx)
 	case relist:
 		listed := s.target.onHost()
+		if s.repo == nil && s.target.batch.hold(listed.org, heldFetch{s.target.record, listed.Path, s.fetched}) {
+			return errHeld
+		}
 		now, err := listed.org.Get(ctx, listed.Path)
 		s.relisted = &now
 		return errors.Join(err, s.lookAgain(ctx))

@@ -42,6 +42,10 @@ type target struct {
 	alsoListed *listing
 	// clash says why it can't be created under its name.
 	clash error
+
+	// An import's first step has a batch, and its second what that batch's listing has confirmed.
+	batch     *batch
+	confirmed confirmation
 }
 
 // key tells repositories apart, whatever their names.

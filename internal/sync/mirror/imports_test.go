@@ -1,0 +1,97 @@
+package mirror_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/test/tier"
+)
+
+// group is a GitLab group o, whose paths o/r0, o/r1 and so on all have the same files.
+type group struct {
+	*world
+	mu  sync.Mutex
+	ids map[string]int
+	// taken is a path that passes to another repository, with other files, when git first asks for it.
+	taken string
+	// lookups counts the requests for one project.
+	lookups int
+}
+
+func newGroup(t *testing.T, size int, taken string) *group {
+	g := &group{world: newWorld(t), ids: map[string]int{}, taken: taken}
+	g.repo("own", files{"a": "own"})
+	g.repo("other", files{"a": "other"})
+	for i := range size {
+		g.ids[fmt.Sprint("o/r", i)] = i + 1
+	}
+	account, err := forge.NewAccount("")
+	require.NoError(t, err)
+	org, err := forge.Open(forge.GitLab, g.url+"/o", account)
+	require.NoError(t, err)
+	g.config.Sources, g.config.Orgs = nil, []*forge.Org{org}
+	g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		path, rest, isGit := strings.Cut(r.URL.Path[1:], ".git/")
+		if !isGit {
+			assert.NoError(t, json.NewEncoder(rw).Encode(g.answer(path)))
+			return
+		}
+		r.URL.Path = "/" + g.folderAt(path) + "/" + rest
+		g.backend.ServeHTTP(rw, r)
+	})
+	return g
+}
+
+func (g *group) folderAt(path string) string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if path != g.taken {
+		return "own"
+	}
+	g.ids[path] = len(g.ids) + 1
+	return "other"
+}
+
+func (g *group) answer(request string) any {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	project := func(path string) any { return map[string]any{"id": g.ids[path], "path_with_namespace": path} }
+	if path, isLookup := strings.CutPrefix(request, "api/v4/projects/"); isLookup {
+		g.lookups++
+		return project(path)
+	}
+	var all []any
+	for path := range g.ids {
+		all = append(all, project(path))
+	}
+	return all
+}
+
+func TestAPathThatChangesHandsBeforeItsFirstFetchIsNotPushed(t *testing.T) {
+	tier.Integration(t)
+	for name, size := range map[string]int{"alone": 1, "in a batch": gitpush.Workers() + 4} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, size, "o/r0")
+			err := g.once()
+			require.Nil(t, g.spur.Files("o/r0"))
+			require.Error(t, err)
+			require.Contains(t, g.log(), "another repository has taken its path")
+			for i := 1; i < size; i++ {
+				require.Equal(t, files{"a": "own"}, g.spur.Files(fmt.Sprint("o/r", i)))
+			}
+			require.LessOrEqual(t, g.lookups, gitpush.Workers(), "only that path is looked up, and those still being fetched when the listing began")
+
+			g.syncsTo("o/r0", files{"a": "other"})
+			require.Equal(t, fmt.Sprint(size+1), g.spur.Repo("o/r0").Origin.HostID)
+		})
+	}
+}
