@@ -51,7 +51,7 @@ func goResult(s *source, results, wanted int) int {
 func (goRules) endOfValue(s *source, at int) int {
 	return s.until(at, func(i int) bool {
 		// Formatted code has a space before a body's brace, and none before a literal's.
-		return s.isAny(i, ',', ';', ':') || i > at && s.beginsStatement(i) || s.kind(i) == '{' && !s.touches(i-1)
+		return s.isAny(i, ',', ';', ':') || i > at && s.beginsStatement(i) || s.kind(i) == '{' && !s.touches(i-1) && !s.is(i-1, "struct")
 	}) - 1
 }
 
@@ -107,7 +107,7 @@ func (g goRules) key(r *resolver, s *source, at int) ([]target, bool) {
 		return nil, false
 	}
 	literal := g.literalType(r, s, brace)
-	if isMap := r.elementOf(literal) != literal; isMap {
+	if isMap := r.asContainer(literal).containers > 0; isMap {
 		return nil, false
 	}
 	return r.member(literal, name), true

@@ -20,6 +20,10 @@ type language struct {
 	impliesSelf bool
 	// reopensTypes says that a type may have members in any file of its repository.
 	reopensTypes bool
+	// basesAreClasses says that there are no interfaces, so a base that can't be found may have any member.
+	basesAreClasses bool
+	// lastBaseWins says that a mixin's members hide those of the bases before it.
+	lastBaseWins bool
 	// constructor is the name of the method that makes an instance, if all have the same.
 	constructor string
 	// overloads says that a field and several methods may share a name.
@@ -81,7 +85,7 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\t+NAME(\(.*\))? +[\w*\[(]`,
 	},
 	symbols.Python: {
-		rules: pythonRules{}, family: "Python,Cython", constructor: "__init__", selves: wordsOf("Self"), supers: wordsOf("super"),
+		rules: pythonRules{}, family: "Python,Cython", constructor: "__init__", basesAreClasses: true, selves: wordsOf("Self"), supers: wordsOf("super"),
 		keywords: wordsOf("False None True and as assert async await break class continue def del elif else except finally for from global if " +
 			"import in is lambda nonlocal not or pass raise return try while with yield"),
 		builtins: wordsOf("abs all any bool bytes callable classmethod dict dir enumerate filter float format frozenset getattr hasattr hash id int " +
@@ -118,7 +122,7 @@ var languages = map[symbols.Grammar]*language{
 		rules: &commonRules{
 			imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "=>", hasScalaPatterns: true,
 		},
-		family: onTheJVM, sees: importedFile, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		family: onTheJVM, sees: importedFile, impliesSelf: true, lastBaseWins: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "_ case catch class def extends implicit import match new null object override package private throw trait try val var with yield"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit"),
 		fieldLine: keywordField,
@@ -167,7 +171,7 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Ruby: {
 		rules:  &commonRules{imports: includes(`require(?:_relative)?[ (]+["']([^"'\n]+)`), assignmentsDeclare: true},
-		family: "Ruby", constructor: "initialize", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
+		family: "Ruby", constructor: "initialize", sees: thisRepo, lastBaseWins: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
 		keywords: wordsOf("and begin case class def do else elsif end ensure false if in module next nil not or rescue return then true unless " +
 			"until when while yield"),
 		builtins: wordsOf("attr_accessor attr_reader extend include private puts raise require require_relative super"),

@@ -157,10 +157,8 @@ func (r *resolver) member(of value, name string) []target {
 	}
 	r.following[class] = true
 	defer delete(r.following, class)
-	for _, base := range class.bases {
-		if found := r.member(r.valueOf(s, base, 0), name); len(found) > 0 {
-			return found
-		}
+	if found := r.inherited(s, class, name); len(found) > 0 {
+		return found
 	}
 	return r.member(r.typeValue(s, class.typed, 0), name)
 }

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -15,6 +16,8 @@ type value struct {
 	module *module
 	// containers counts the lists, maps and channels around the type.
 	containers int
+	// maps has a bit for each count at which the outermost of the containers is a map.
+	maps uint64
 	// isSuper leaves out the type's own members.
 	isSuper bool
 }
@@ -58,9 +61,22 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 		if isSlice := s.until(opener+1, func(i int) bool { return s.kind(i) == ':' }) < last; isSlice {
 			return indexed
 		}
+		if indexed.in != nil && r.asContainer(indexed).containers == 0 && r.keepsTypeInBrackets(s, opener-1) {
+			return indexed
+		}
 		return r.elementOf(indexed)
 	}
 	return value{}
+}
+
+// keepsTypeInBrackets reports whether the brackets after a name change nothing.
+// They hold the types of a generic class, or of a function which is then called. In C, they index a pointer.
+func (r *resolver) keepsTypeInBrackets(s *source, name int) bool {
+	if s.Language == "C" {
+		return true
+	}
+	isCalled := s.kind(s.next(name+1)) == '('
+	return slices.ContainsFunc(r.resolve(s, name), func(t target) bool { return t.role == class || t.role == function && isCalled })
 }
 
 // followsOperand reports whether a bracket calls or indexes what is before it.
@@ -123,10 +139,13 @@ func (r *resolver) valueOfTarget(t target, result int) value {
 	if v.in == nil && t.value != none {
 		v = r.valueOf(s, s.endOfValue(s, t.value), max(result, int(t.result)))
 	}
-	if t.iterates {
-		return r.elementOf(v)
+	if !t.iterates {
+		return v
 	}
-	return v
+	if takesKeys := v.maps&(1<<v.containers) != 0 && s.kind(t.name-1) != ','; takesKeys {
+		return value{}
+	}
+	return r.elementOf(v)
 }
 
 // typeValue evaluates the type that is written from a token on.
@@ -144,18 +163,36 @@ func (r *resolver) typeValue(s *source, at, result int) (v value) {
 	} else {
 		v = r.valueOfName(s, name, 0)
 	}
+	const longest = 32 // tokens, which is more than the containers of any usual type have
+	for i := max(at, name-longest); i < name; i++ {
+		if s.is(i, "map") || pythonMaps[string(s.bytes(i))] {
+			// A signature's other types end at other names.
+			if last, within := s.typeAt(s, i, 0); last == name {
+				v.maps |= 1 << (v.containers + within)
+			}
+		}
+	}
 	v.containers += containers
 	return v
 }
 
-// elementOf returns what a container holds. Anything else stays as it is, since the brackets may hold a generic type's arguments.
+// elementOf returns what a container holds. What any other type yields to a loop or an index is unknown.
 func (r *resolver) elementOf(v value) value {
+	v = r.asContainer(v)
+	if v.containers == 0 {
+		return value{}
+	}
+	v.containers--
+	return v
+}
+
+// asContainer returns the container that a type is another name for. Anything else stays as it is.
+func (r *resolver) asContainer(v value) value {
 	if v.containers == 0 && v.class != nil {
 		if underlying := r.typeValue(v.in, v.class.typed, 0); underlying.containers > 0 {
-			v = underlying
+			return underlying
 		}
 	}
-	v.containers = max(v.containers-1, 0)
 	return v
 }
 
