@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestClasses(t *testing.T) {
@@ -25,6 +26,20 @@ func TestClasses(t *testing.T) {
 		"an empty answer tells of files that aren't text":   filesThatAreNotText,
 		"an empty answer tells only of files in scope":      onlyFilesInScope,
 		"a long line at many paths leaves its shard served": longLineAtManyPaths,
+	})
+}
+
+func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
+	knownbug.Expect(t, "an empty answer has no hint of a submodule or a symbolic link")
+	inWorlds(t, map[string]func(*world){
+		"a submodule": func(w *world) {
+			w.push("r", files{".gitmodules": "[submodule \"pay\"]\n\tpath = libs/pay\n\turl = ../pay.git\n"})
+			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:libs/pay/schema.sql"), "submodule")
+		},
+		"a symbolic link": func(w *world) {
+			w.change("r", contract.File{Path: "current", Symlink: true})
+			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:current/schema.sql"), "symbolic link")
+		},
 	})
 }
 

@@ -98,22 +98,24 @@ func (s *sampledCensus) add(at locations.Ref) {
 
 func (s *sampledCensus) gaveUp() bool { return s.onlyFew && s.files > fewCounted }
 
-// choosesFiles reports whether e needs a repo:, an org: or a path: that is under no NOT, so that lists give its scope.
-func (r *request) choosesFiles(e *query.Expr) bool {
+func choosesFiles(kind query.Kind) bool    { return kind.NamesRepos() || kind == query.Path }
+func choosesLanguage(kind query.Kind) bool { return kind == query.Language }
+
+// needsQualifier reports whether e needs one of some kinds that is under no NOT, so that lists give its scope.
+func (r *request) needsQualifier(e *query.Expr, isOfKind func(query.Kind) bool) bool {
 	switch e.Op {
 	case query.Leaf:
-		kind := r.Terms[e.Term].Kind
-		return kind.NamesRepos() || kind == query.Path
+		return isOfKind(r.Terms[e.Term].Kind)
 	case query.And:
-		return slices.ContainsFunc(e.Kids, r.choosesFiles)
+		return slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return r.needsQualifier(kid, isOfKind) })
 	case query.Or:
-		return !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !r.choosesFiles(kid) })
+		return !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !r.needsQualifier(kid, isOfKind) })
 	default:
 		return false
 	}
 }
 
-// takeCensus needs a query that chooses its files. Unless whole is set, it counts nothing of a scope that has more than a few.
+// takeCensus needs a query that chooses its files or their language. Unless whole is set, it counts nothing of a scope that has more than a few.
 func (r *request) takeCensus(whole bool) (c census) {
 	r.lookAtRuledOut()
 	if r.blind {

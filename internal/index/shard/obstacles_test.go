@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,14 +13,20 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+func pointerToLFS(size int) string {
+	return fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", strings.Repeat("4d", 32), size)
+}
+
 // BenchmarkEmptySearch gives what looking for obstacles adds. The shard has 3,000 binary
-// source files, as a full one of real code would, and one repository without any.
+// source files, as a full one of real code would, 300 images in Git LFS, and one repository without any.
 func BenchmarkEmptySearch(b *testing.B) {
 	w := newWorld(b, 1)
 	w.push(1, numbered(5000, "alpha"))
 	for repo := uint32(2); repo < 302; repo++ {
 		w.setWord(repo, access.Private(1))
-		w.push(repo, numbered(10, fmt.Sprint("binary\x00", repo)))
+		files := numbered(10, fmt.Sprint("binary\x00", repo))
+		files["logo.png"] = pointerToLFS(int(repo))
+		w.push(repo, files)
 	}
 	w.settle(w.shards[0])
 	for _, c := range []struct {
@@ -29,6 +36,7 @@ func BenchmarkEmptySearch(b *testing.B) {
 		{"one is readable", "absent", member(1)},
 		{"none is in the repository", "absent repo:o/1", member(1)},
 		{"none is in the language", "absent lang:rust", member(1)},
+		{"no pointer is in the language", "absent lang:go", member(1)},
 		{"none is readable", "absent", scan.Run{}},
 	} {
 		for _, look := range []bool{false, true} {
@@ -55,6 +63,27 @@ func TestAScopeThatOnlyTwoNOTsChooseBlamesNoBinaryFile(t *testing.T) {
 		req := all(w.now(source))
 		w.check(req, admin)
 		require.EqualValues(t, want, w.search(req, admin).Obstacles, source)
+	}
+}
+
+func TestALanguageAloneBlamesItsReadablePointersToGitLFS(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(40, "alpha"))
+	w.setWord(2, access.Private(1))
+	w.push(2, map[string]string{"schema.sql": pointerToLFS(1), "rare.go": pointerToLFS(2), "wide.c": "a\x00binary"})
+	blamed := func(source string, run scan.Run) query.Obstacles {
+		req := all(w.now(source))
+		req.CountOversized = true
+		return query.Obstacles(w.search(req, run).Obstacles)
+	}
+	for range 2 {
+		require.Equal(t, query.LFSSources, blamed("invoice_total lang:sql", member(1)))
+		require.Zero(t, blamed("invoice_total lang:sql", member(2)))
+		require.Zero(t, blamed("invoice_total lang:sql", scan.Run{}))
+		for _, scope := range []string{"", "lang:go", "lang:c", "-lang:go", "OR lang:rust"} {
+			require.Zero(t, blamed("invoice_total "+scope, member(1)), scope)
+		}
+		w.settle(w.shards[0])
 	}
 }
 
