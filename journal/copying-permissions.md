@@ -37,7 +37,7 @@ Otherwise the token of one host's user 17 would read as the next host's.
 
 ## Which files are whose
 
-Git fetches by a path, so [a first import](mirroring-as-a-function.md#the-model) can store one repository's files under another's id. That harmed no one while new repositories had no readers.
+Git fetches by a path, so [a first import](bugs/first-fetch-of-a-taken-path.md) could store one repository's files under another's id. That harmed no one while new repositories had no readers.
 
 | Option | Against it |
 |---|---|

@@ -64,11 +64,11 @@ The first caller's searches had a p99 of 29 ms meanwhile, and their clicks 249 m
 ## What is still wrong
 
 - All nine misses in cli/cli are the oracle's: a test's folder declares the same module again.
-- Bases are searched depth first, which isn't Python's order in a diamond. That gave three of Scrapy's four misses, and they were marked sure.
+- Bases were searched depth first, which isn't Python's order in a diamond. That gave three of Scrapy's four misses. Such answers are [no longer sure](bugs/assumed-definitions-were-sure.md).
 - A run at 87866e94 had p99s of 17 to 34 ms. Its Go oracle lacked the standard library, since a test built with `-trimpath` has no `GOROOT`. Its shares were within 0.1 point.
 - Java, C, TypeScript, Rust, Ruby, PHP, Swift, C#, Kotlin, Scala and shell were judged by reading 25 to 50 answers each, on one repository each (model-labelled). Nearly all sure answers were right.
   The wrong ones were overloads, arguments' names, and nested namesakes of a library's type, for which rules were then added, so these checks aren't held out. Objective-C, Vue, Svelte and C++ had no check of their own.
 - A second reading, of 400 answers in eight languages with C++ (model-labelled), found that closures in braces and most patterns declared nothing. Their names then led surely to a field of the same name.
-  `common_patterns.go` reads them now. A loop over a type that is no list or map still takes each element for that type itself.
+  `common_patterns.go` reads them now.
 - Outside Go, type parameters have no definition. Nor have names that a macro declares. Aliases in `tsconfig.json` aren't read: such an import is matched by its last part.
 - Nothing was timed on a wide cluster, where each of a click's searches takes as long as any other does.

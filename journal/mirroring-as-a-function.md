@@ -39,7 +39,7 @@ It found two faults in logic that had been carried over unchanged:
 - A repository stayed out for good if another had taken the name that the admin once gave it. It now goes back to its own.
 - While an organisation couldn't be listed, a new repository was fetched by the old listing's path, and stored under another repository's id. A later rename then moved its readers. The host is now asked first.
 
-The same can still happen between one good listing and the first fetch. Asking for every new repository would close that, but an import of 10,000 would then use up two hours of GitHub's limit. The manual states it.
+The same could happen between one good listing and the first fetch, until [first fetches were confirmed in batches](bugs/first-fetch-of-a-taken-path.md).
 
 Seven planted faults were all caught: no try as a stranger, no second look at the listing, no proof of sameness, a push without a verdict, a failed listing that is believed, and two ways of trusting a restored note.
 The last two needed seeds 261 and 1,682, so in the quick tier only the table tests catch them.

@@ -24,6 +24,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
 - [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
 - [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
+- [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
+- [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)
 - [An unreadable source of `spur up` looked fresh](an-unreadable-source-looked-fresh.md)
 - [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)
