@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -32,6 +33,12 @@ func (h Host) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var probe sched.Probe
+	stopProbe, err := probe.Start()
+	if err != nil {
+		return err
+	}
+	defer stopProbe()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range h.Nodes {
 		group.Go(func() error {
@@ -39,7 +46,7 @@ func (h Host) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			p, server, pool := &process{hits: hits}, trust.NewServer(), trust.NewPool()
+			p, server, pool := &process{hits: hits, probe: &probe}, trust.NewServer(), trust.NewPool()
 			defer pool.Close()
 			wire.RegisterShardsServer(server, p)
 			wire.RegisterTablesServer(server, p)

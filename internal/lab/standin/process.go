@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -34,6 +35,8 @@ type process struct {
 	wire.UnimplementedShardsServer
 	wire.UnimplementedTablesServer
 	hits *hitCache
+	// probe is its program's. If that has too few cores, gateways must hear of it as they would from a real process.
+	probe *sched.Probe
 	// assignment is nil until the first placement.
 	assignment atomic.Pointer[wire.Assignment]
 
@@ -85,7 +88,7 @@ func (p *process) Search(_ context.Context, req *wire.SearchRequest) (*wire.Scan
 	queued := p.work()
 	load := &wire.Load{
 		Cores:       cores * float64(len(req.Shards)) / float64(max(1, len(assignment.Shards))),
-		FrontWaitUs: uint64(queued.Microseconds()), HandlerUs: uint64(time.Since(began).Microseconds()),
+		FrontWaitUs: uint64((queued + p.probe.Wait()).Microseconds()), HandlerUs: uint64(time.Since(began).Microseconds()),
 	}
 	found := scan(req, p.hitsByShard(req.View.Query, assignment.Cluster))
 	return &wire.Scans{Answered: req.Shards, List: []*wire.SearchResponse{found}, Load: load}, nil
