@@ -42,6 +42,18 @@ No answer then lacked a shard, where a quarter had, and hedges fell from 29% of 
 The rate swung between 200 and 490, about every 4 s, since a wait is heard half a second late. So the ceiling for shards now falls by the tenth root of the excess, and not the third (3782b857).
 In a model with that lag, which isn't kept, the good answers at those three overloads rose from 484, 450 and 406 a second to 517, 482 and 483. A slower rise, or a ceiling no lower than the recent rate, gained about as much.
 
+## Five times the searches, on stand-ins
+
+`spur-lab width stand-ins --gateways 4 --gateway-cores 3 --processes 200 --shards 400 --searches 2000 --pushes 62 --repos 300 --duration 8s` gives an owner the calls that it has at full width. Each row is one run on a shared machine, with the writes.
+
+| | Good answers a second | p50; p99, ms |
+|---|---|---|
+| Stand-ins report only the line that they model | 17 | Endless |
+| They add the wait for their program's cores, as real processes do | 2,000 | 57; 200 |
+| The same, offered 3,500 | 1,486 | |
+
+The second row also had four more cores, so it doesn't show that the report was the cause. An earlier run on an idle machine collapsed like the first, with both threads of each stand-ins' program full.
+
 ## Pairs that wake
 
 On real machines, pairs that had been stopped for 15 s gave a p99 of 907 ms in the second after they woke. Every search had gone on calling them, so they likely woke to a long line. A pair that is given up now gets only pings.
@@ -57,5 +69,6 @@ One machine didn't show that second, at 30 searches a second, so the cause isn't
 ## What is left
 
 - The signal doesn't say whose work fills the shards' cores. If pushes or other programs do, the cluster is held to as few as 60 searches a second.
+- An overload that shows in no process's wait isn't shed. A full network would be one.
 - A surge is admitted for at least 300 ms, so that one stall refuses nobody. Its first seconds still have answers that end with `budget`.
 - A query that needs more than its allowance gets little of a full core, so such queries are cut short most.
