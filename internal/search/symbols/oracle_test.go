@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	corpus   = flag.String("corpus", ".", "the folder of real code that TestAgreesWithAnOracle reads")
+	corpus   = flag.String("corpus", "..", "the folder of real code that TestAgreesWithAnOracle reads")
 	language = flag.String("language", "Go", "the language of the files that it reads there")
 	oracle   = flag.String("oracle", "", "the command that judges them, such as 'python3 testdata/oracles/python.py'; Go needs none")
 )
@@ -60,7 +60,7 @@ func (s score) check(sort, place string, got, want any) {
 	}
 }
 
-// By default this reads its own package. Other code has known differences, which journal/uses.md counts.
+// By default this reads the packages of internal/search. Other code has known differences, which journal/uses.md counts.
 func TestAgreesWithAnOracle(t *testing.T) {
 	sources := readSources(t)
 	s := score{map[string]int{}, map[string][]string{}}

@@ -124,15 +124,19 @@ var repetitions = []string{
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
 func TestRepetitionsNeedLittleStackAndTime(t *testing.T) {
 	tier.Integration(t)
+	size := 500_000
+	if testing.Short() { // Under the race detector, the whole size takes several minutes.
+		size /= 20
+	}
 	usualStack := debug.SetMaxStack(1 << 20)
 	t.Cleanup(func() { debug.SetMaxStack(usualStack) })
 	for g, name := range examples {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, piece := range repetitions {
-				checkInvariants(t, g, []byte("<?php "+strings.Repeat(piece, 500_000/len(piece))))
+				checkInvariants(t, g, []byte("<?php "+strings.Repeat(piece, size/len(piece))))
 			}
-			checkInvariants(t, g, []byte("int "+strings.Repeat("A", 500_000)+strings.Repeat("() B", 200_000)))
+			checkInvariants(t, g, []byte("int "+strings.Repeat("A", size)+strings.Repeat("() B", 2*size/5)))
 		})
 	}
 }
