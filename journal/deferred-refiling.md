@@ -29,6 +29,10 @@ Code that was private leaves the sight at once, as in an embargo, so somebody wh
 | A stream of changes could hold the horizon and the pushes for ever | After 45 s with no break, the fold ends all refilings |
 | A staged push has the old word | It is rehearsed again after the refiling, and reported as under way until then |
 
+## What it gained
+
+Turning that repository private was answered in 8, 14 and 61 ms, and gaining stars in 33 to 50, with no shard missing. Turning public still waits for the rehearsal: 1.9 to 3.8 s on those busy machines, against 1.5 to 2.2 earlier on an idle one.
+
 ## What the checker found
 
 A build that deferred every change, and slowed a quarter of the rehearsals, ran under the checker while processes were killed. The checker was told that any new reader may be held back until their grant is answered. It found three faults before this landed:

@@ -95,3 +95,9 @@ The first row's medians are mostly of one push, since the five people were all s
 After a shard process lost its disk, pushes had been searchable in 5.6 s at p99: its first replica to catch up was waited for, while the others' restores had the cores. A process that has been down, or has had no replica, now gets a hindered twin's half second until each replica has caught up once.
 Only the simulation shows the gain. On a smaller cluster, the same fault cost 1.7 s before the change.
 A fixed probation of some seconds would have left a twin behind that had caught up, and so made the next fault cost a shard.
+
+## The last runs
+
+The floods of bb76cea6 in [the manual](../docs/performance/pushes.md#floods) shared one machine, whose host held its cores back for 83 and 174 s in all. A third run, with 293 s, didn't end in its time, and gave nothing.
+So they can't be compared with the 1,455 to 1,473 pushes a second that a one-core gateway took alone. Offered 3,000, one run of 62f725cb took 1,481 and failed no search.
+Beside them, loading 3,000 repositories into 16 shards on six cores took 24.3 to 29.4 s with one rate, and 24.5 to 29.2 with two, in four alternate runs.

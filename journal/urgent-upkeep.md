@@ -50,6 +50,11 @@ I didn't run 1b70382 beside them, and the count of segments wasn't kept. On thre
 Those failures came at the publication. Searches stay at the epoch before it until every replica has applied it, and each had to put back 125,000 ended files on each shard that had.
 So a shard now keeps the version from before a large step for 10 s, and answers them from that. A test counts the work; the flood wasn't timed on idle cores again.
 
+## Segment files
+
+At a quarter of the size, 9 of a replica's 25 files were held only by its last save, which had written one for each of the last pushes. Those are now joined first, which left 20. Each is one run.
+At full size on six cores a replica still had 38, so that goal is missed. The count includes the force-push's own segments, which searches skip. Three runs on eight cores beside other floods were cut off after 165 s, before they had ended.
+
 ## Next
 
 - Publishing takes about 0.55 s of a core for 125,000 rewritten files, and other pushes wait for it. It walks the new runs once for each segment.

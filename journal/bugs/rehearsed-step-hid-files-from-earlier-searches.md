@@ -12,3 +12,4 @@ A rehearsed step has its own endings first. It could then add one batch with oth
 **That this was the checker's wrong count.** That test fails through a public repository's content, and the count was of a private ref. `TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef` stages the record's case, and without the fix counts three of four files, as the record has it.
 It took three tries, since four things must meet. The rehearsal spares more events than have come since. A push in between removes a file of the same run. The step's own entry publishes another such push. And all those events are few enough for the step to merge them at once.
 `TestCountsAtEveryEpochAroundSmallRehearsedSteps` plays such steps at random. Without the fix it first failed at seed 22, and with it 200 seeds passed.
+Since a repository's own pushes wait for its refiling, the seed that fails without the fix is 262.

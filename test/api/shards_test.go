@@ -85,13 +85,19 @@ func TestAHugeRepositorysChangesAreRehearsedAndHoldOnceAnswered(t *testing.T) {
 
 	w.patch("r", contract.Patch{"public": true})
 	stranger.reads(true)
-	var rehearsed float64
-	for _, process := range cluster.Processes("shard") {
-		own, err := process.Metric(t.Context(), "spur_rehearsed_steps_total")
-		require.NoError(t, err)
-		rehearsed += own
-	}
-	require.Positive(t, rehearsed, "the log waits for each replica that keeps up")
+	// The log waits only for a twin that keeps up, so one may miss a change on a busy machine.
+	stars := 0
+	harness.Eventually(t, "a rehearsal on each twin", func(ctx context.Context) error {
+		for _, process := range cluster.Processes("shard") {
+			rehearsed, err := process.Metric(ctx, "spur_rehearsed_steps_total")
+			if err != nil || rehearsed == 0 {
+				stars = 100 - stars
+				w.patch("r", contract.Patch{"stars": stars, "public": true}) // Naming its readers makes the answer wait for the refiling.
+				return errors.Join(errors.New("one has rehearsed nothing"), err)
+			}
+		}
+		return nil
+	})
 	w.patch("r", contract.Patch{"stars": 50_000, "archived": true})
 	stranger.finds("@word is:archived", "r/f:1")
 	stranger.finds("@word -is:archived")

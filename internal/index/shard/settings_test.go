@@ -425,7 +425,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 	t.Parallel()
 	const steps, epochsBack, files = 12, 5, 6
 	ids, words := []uint32{1, 2, ref(1), ref(2)}, []access.Word{public, access.Public(1, 5000), access.Private(1), access.Private(2)}
-	for _, seed := range []uint64{1, 2, 22} {
+	for _, seed := range []uint64{1, 2, 262} { // The last has a step that ends files at two epochs.
 		w, random := newWorld(t, 1), rand.New(rand.NewPCG(seed, 0))
 		w.reserve(1, 2)
 		for _, id := range ids {
@@ -445,7 +445,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 			id, word := pick(random, ids...), pick(random, words...)
 			w.deferWord(id, word)
 			w.rehearse()
-			others := slices.DeleteFunc(slices.Clone(ids), func(other uint32) bool { return other == id })
+			others := slices.DeleteFunc(slices.Clone(ids), func(other uint32) bool { return other == id || wire.IsRef(other) != wire.IsRef(id) })
 			for range random.IntN(4) {
 				w.apply(withPush(new(wire.Update), others))
 			}
@@ -453,7 +453,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 				w.clock.Add(int64(30 * time.Second))
 				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
 			}
-			w.apply(withPush(&wire.Update{Access: []*wire.AccessChange{{Repo: id, Word: uint32(word)}}}, ids))
+			w.apply(withPush(&wire.Update{Access: []*wire.AccessChange{{Repo: id, Word: uint32(word)}}}, append(others, id)))
 			for epoch := w.epoch() - epochsBack; epoch <= w.epoch(); epoch++ {
 				for _, run := range []scan.Run{{}, member(1), member(2)} {
 					at, want := w.addRefilings(view("needle lang:go ref:*", epoch, epoch), run.Ranker), 0
