@@ -39,3 +39,11 @@ The faults were at the peak, on eight gateways:
 By accident, the clients of the next trial made 17,000 tokens during the first one's last seconds. Pushes then waited 3.5 s for their answer, and changes of access up to 9 s.
 
 I first read the faults' spans from the time that I had asked for, and the load had begun 3 to 8 s later. That made the pause's onset look like a slow spell with no cause.
+
+## The second question
+
+**Does the cluster now go on answering past its shards' capacity?** [The fix](full-shards.md) holds on one machine, but so did the bound that failed above. Its causes were uneven machines and the cost of packets, which one machine only imitates.
+
+The same visit asks what else needs real machines: whether the peak holds for ten minutes while this corpus is merged and checkpointed, and whether the checker finds every promise kept through a partition and power cuts, on today's push path.
+
+It is the same cluster at half the width. Of the targets on one machine, the one at 480 shards is still missed, so the full width isn't run.
