@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"slices"
@@ -18,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+
+	"github.com/spur-search/spur/test/harness"
 )
 
 func (o orgSync) grantToAnn(repo string) {
@@ -138,7 +139,7 @@ func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
 	host, o := newMockHost(newUser(t).site(t), "github")
 	server, err := url.Parse(o.URL)
 	require.NoError(t, err)
-	forward := httputil.NewSingleHostReverseProxy(server)
+	forward := harness.NewReverseProxy(server)
 	var renames atomic.Int64
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPatch || r.URL.Path != "/api/v1/repos/acme/old" || host.repos[0].name == "old" {

@@ -35,7 +35,7 @@ func newBalancer(t *testing.T, gateways []*harness.Member) *balancer {
 	for _, gateway := range gateways {
 		target, err := url.Parse(gateway.Admin.URL)
 		require.NoError(t, err)
-		proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, Transport: &http.Transport{DisableKeepAlives: true}}
+		proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { harness.Forward(r, target) }, Transport: &http.Transport{DisableKeepAlives: true}}
 		b.backends = append(b.backends, &backend{gateway: gateway, proxy: proxy})
 	}
 	server := httptest.NewServer(b)

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
@@ -57,7 +56,7 @@ func startGitea(t testing.TB) *gitea {
 	g := &gitea{Gitea: harness.StartGitea(t, dir), t: t, dir: dir, people: map[string]*person{}}
 	target, err := url.Parse(g.URL)
 	require.NoError(t, err)
-	forward := httputil.NewSingleHostReverseProxy(target)
+	forward := harness.NewReverseProxy(target)
 	forward.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if trouble := g.trouble.Load(); trouble == nil || !(*trouble)(w, r) {

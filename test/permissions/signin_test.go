@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -124,7 +123,7 @@ func (o *office) syncWithoutTokenList() {
 	target, err := url.Parse(o.s.URL)
 	require.NoError(o.t, err)
 	routes := http.NewServeMux()
-	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	routes.Handle("/", harness.NewReverseProxy(target))
 	routes.Handle("GET /api/v1/tokens", http.NotFoundHandler())
 	proxy := httptest.NewServer(routes)
 	defer proxy.Close()

@@ -9,19 +9,20 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+
+	"github.com/spur-search/spur/test/harness"
 )
 
 // throughProxy puts a proxy between the tab and the gateway, for answers that a real cluster is slow to give.
 func (b *tab) throughProxy(modify func(*http.Response) error) {
 	target, err := url.Parse(b.site)
 	require.NoError(b.t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy := harness.NewReverseProxy(target)
 	proxy.ModifyResponse = modify
 	proxy.FlushInterval = -1
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
