@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since d26cf91
 
 - [A test's proxy cut an export short](a-tests-proxy-cut-an-export.md)
+- [The checker took an empty folder for a leak](checker-took-a-push-for-a-snapshot.md)
 - [A list's time told of private names](lists-timed-private-names.md)
 - [A restart put the whole cache on trial](a-restart-put-the-whole-cache-on-trial.md)
 - [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)

@@ -153,10 +153,19 @@ func (h *history) covers(reader, user string, w window) certainty {
 	return across(h.teams[team].during(w), func(members []string) certainty { return sure(slices.Contains(members, user)) })
 }
 
-// barredThen reports whether the repository certainly existed, and the user certainly couldn't read it.
+// barredThen reports whether a snapshot certainly has the repository, and the user certainly couldn't read it.
 // The API leaves open whether one that is younger than a snapshot is unknown there, or merely empty.
 func (h *history) barredThen(user string, repo *repository, taken window) bool {
-	return repo.named("", taken) == impossible && h.canRead(user, repo, taken) == impossible
+	return repo.named("", taken) == impossible && repo.reachedSearches(taken.Start) && h.canRead(user, repo, taken) == impossible
+}
+
+// reachedSearches reports whether an answer before a time proves that later snapshots have the repository's settings.
+// A change of settings is answered once searches see it. A push is acknowledged sooner, even one that creates its repository.
+func (r *repository) reachedSearches(before time.Duration) bool {
+	if r.parent != nil && r.parent.reachedSearches(before) {
+		return true
+	}
+	return r.lastShown(before) != r.root || slices.ContainsFunc(r.settings, func(set *write) bool { return set.ok() && set.End < before })
 }
 
 // canReadAs says whether the user could read the repository under this name.

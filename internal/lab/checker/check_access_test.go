@@ -77,6 +77,40 @@ func TestASnapshotShowsWhatWasReadableThenAndNow(t *testing.T) {
 	})
 }
 
+func TestASnapshotMayLackARepositoryThatOnlyAPushHasMade(t *testing.T) {
+	// afterGrant makes the repository by a push. Then come meanwhile, bob's search, a grant, and bob's read at that search's snapshot.
+	afterGrant := func(meanwhile func(*story), r read) func(*story) {
+		return func(s *story) {
+			*s = story{}
+			s.push("c1", "", file("a", "word a1"), file("b", "word b1"))
+			meanwhile(s)
+			r.User, r.Snapshot = "bob", s.finds("bob").Snapshot
+			s.publish()
+			s.read(r)
+		}
+	}
+	nothing := func(*story) {}
+	state := func(indexed string) read {
+		return read{Repo: &contract.Repo{Name: repoName, Public: true, Acknowledged: "c1", Indexed: indexed}}
+	}
+	folder := func(tree contract.Tree) read { return read{Folder: true, Tree: &tree} }
+	empty := folder(contract.Tree{})
+	entries := []contract.TreeEntry{{Name: "a", Blob: hit("a1").Blob}, {Name: "b", Blob: hit("b1").Blob}}
+	judgeAll(t, map[string]tale{
+		"an empty folder":        allowed(afterGrant(nothing, empty)),
+		"a state with no commit": allowed(afterGrant(nothing, state(""))),
+
+		"a file":                     breaks(RuleSnapshot, afterGrant(nothing, read{Path: "a", Text: []byte("word a1")})),
+		"a state with its commit":    breaks(RuleSnapshot, afterGrant(nothing, state("c1"))),
+		"a folder with its files":    breaks(RuleSnapshot, afterGrant(nothing, folder(contract.Tree{Commit: "c1", Entries: entries}))),
+		"its files without a commit": breaks(RuleInCommit, afterGrant(nothing, folder(contract.Tree{Entries: entries}))),
+
+		"empty after a search showed it":   breaks(RuleSnapshot, afterGrant(func(s *story) { s.findsC1(admin) }, empty)),
+		"empty after a push that waited":   breaks(RuleSnapshot, afterGrant(func(s *story) { s.pushC2().Ack.Searchable = true }, empty)),
+		"empty after a change of settings": breaks(RuleSnapshot, afterGrant(func(s *story) { s.revoke() }, empty)),
+	})
+}
+
 func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 	opened := func(s *story) {
 		s.pushC2()

@@ -231,6 +231,30 @@ func TestASnapshotFromBeforeAUserFirstJoinedShowsThemNothing(t *testing.T) {
 	require.Equal(t, "-", h.sees(before, "u"))
 }
 
+func TestARepositoryOpenedSinceIsEmptyAtASnapshotThatLacksItAndHiddenAtOneThatHasIt(t *testing.T) {
+	h := newHistory(t)
+	lacks := h.Meta().Epoch
+	seq := h.push("o/r", "c1", 0)
+	accepted := h.Meta().Epoch
+	h.publish(seq)
+	published := h.Meta().Epoch
+	h.write(&wire.Batch{}, setPublic("o/r"))
+
+	at := func(snapshot uint64) (repo *wire.Repo) {
+		require.NoError(t, h.Read(func(v *View) error {
+			found, err := v.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{}, Name: "o/r", Snapshot: snapshot}, dawn)
+			repo = found.GetRepo()
+			return err
+		}))
+		return repo
+	}
+	require.NotNil(t, at(lacks))
+	require.Nil(t, at(lacks).Indexed)
+	require.Nil(t, at(accepted))
+	require.Nil(t, at(published))
+	require.Equal(t, "c1", at(0).GetIndexed().GetId())
+}
+
 // pendingRemoval returns a history in which o/r is at c1, team t reads it, and the push of c2 is pending.
 func pendingRemoval(t *testing.T, dir string, members ...string) (h *history, seq uint64) {
 	h = openAt(t, dir)

@@ -74,11 +74,14 @@ type Repo struct {
 
 // Tree is a folder at one commit.
 type Tree struct {
-	Commit  string `json:"commit"`
-	Entries []struct {
-		Name string `json:"name"`
-		Blob string `json:"blob,omitempty"` // of a file
-	} `json:"entries"`
+	Commit  string      `json:"commit"`
+	Entries []TreeEntry `json:"entries"`
+}
+
+// TreeEntry is a file or a folder in a Tree.
+type TreeEntry struct {
+	Name string `json:"name"`
+	Blob string `json:"blob,omitempty"` // of a file
 }
 
 // Status is the cluster's state.
