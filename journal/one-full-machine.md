@@ -57,3 +57,14 @@ No function takes over 4% of a shard process. On real machines a call takes abou
 Five times the peak would need about 0.2 ms, in 0.4 cores. Next would be to compile a query once in its gateway, and to find a caller's reader lists once for a run, where each segment now seeks them again.
 
 On one machine, the gateway also stops for about 5 ms in each of its three collections a second, and for 20 to 35 when the host takes cores away. More room for its garbage wasn't tried at this width.
+
+## The last runs
+
+These were on a calm machine, in turn, and it was agreed beforehand that they would decide.
+
+| | p50, ms | p99, ms | Shards' cores | Given up |
+|---|---|---|---|---|
+| 27a8d580: 2,000 shards in 64 processes, at the whole peak | 21, 19, 22 | 98, 87, 81 | 16.5 to 17 | None |
+| 3d6f28c: 480 shards, with 150 pushes a second | 6.5, 6.6, 7.3 | 21, 23, 27 | 12.7 to 13.5 | None |
+
+So the first target is met, with little room. The second is missed: 483bcdae gave 32, 26 and 29 ms, on 11 cores, where half of the first release's would be 12. The two sides had different load generators, since today's can't drive 3d6f28c, and they didn't run in turn.
