@@ -121,3 +121,14 @@ Pages have 100 files with their matching lines, and 16 clients ask at once. CPU 
 
 ed559476 answered 231 pages and 26 exports a second, where Zoekt answered 8.1 and 5.8. With another seed, [c5f2400a](../docs/performance/zoekt.md) had 25 and 2.9 times Zoekt's rates, in place of those 28 and 4.4.
 We didn't find out why its lead in exports was smaller.
+
+To see whether Spur had slowed, we ran 483bcdae's `spur-lab bench compare --user ann --brief --fresh 300 --seed 71` on an idle VM. Each server had one core and 102 MB of Go's own source, in eight public repositories. Each figure is one cluster's median, and no answer was wrong.
+
+| Ms of CPU | 483bcdae | edd86cb8 |
+|---|---|---|
+| An export, in turn | 4.9, 5.2, 6.1 | 4.8, 5.7, 5.3 |
+| With two clusters of each commit at once | 5.7, 5.8, 6.2, 5.8, 5.1, 5.5 | 6.6, 6.4, 6.2, 5.4, 5.0, 5.2 |
+| A page, in turn | 1.27, 1.13, 1.86 | 1.52, 1.56, 1.54 |
+| With two clusters of each commit at once | 1.26, 1.26, 1.35, 1.17, 1.14, 1.07 | 1.31, 1.51, 1.33, 1.23, 1.13, 1.10 |
+
+Side by side, the newer commit's means are 2% higher for exports and 5% for pages. One commit's runs differ by over 20%, so these show no slowing, though they can't rule out a few percent.

@@ -44,3 +44,14 @@ The method is the same, with seeds 41 and 42 and four runs of each. The cores wa
 |---|---|---|---|---|---|
 | 42a7b6e1 | 15, 12, 12, 11 | 70, 57, 67, 55 | 0.23, 0.18, 0.20, 0.18 | 0.59, 0.50, 0.55, 0.52 | 989, 937, 929, 898 |
 | ebb582b8 | 12, 10, 9, 9 | 63, 48, 44, 46 | 0.20, 0.12, 0.13, 0.14 | 0.51, 0.32, 0.33, 0.34 | 916, 897, 863, 868 |
+
+## From 483bcdae to 5a69809d
+
+The method is the same, with seeds 61 and 62 and four runs of each. The cores waited for other tenants for 165, 0.6, 0.4 and 3 s in the older commit's runs, and for 135, 0.4, 0.9 and 1 s in the newer one's.
+
+| Commit | Search p50, ms | Search p99, ms | Acknowledged p99, s | Searchable p99, s | CPU of a whole run, s |
+|---|---|---|---|---|---|
+| 483bcdae | 28, 9, 9, 11 | 245, 43, 43, 54 | 2.1, 0.12, 0.11, 0.15 | 5.7, 0.38, 0.34, 0.52 | 1,029, 802, 812, 901 |
+| 5a69809d | 26, 8, 9, 9 | 215, 36, 43, 49 | 0.59, 0.11, 0.14, 0.20 | 3.7, 0.28, 0.44, 0.57 | 960, 788, 842, 865 |
+
+The two are level. The newer commit's slowest pushes were quicker in the first two pairs, and slower in the last two.
