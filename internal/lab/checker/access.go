@@ -155,17 +155,18 @@ func (h *history) covers(reader, user string, w window) certainty {
 
 // barredThen reports whether a snapshot certainly has the repository, and the user certainly couldn't read it.
 // The API leaves open whether one that is younger than a snapshot is unknown there, or merely empty.
-func (h *history) barredThen(user string, repo *repository, taken window) bool {
-	return repo.named("", taken) == impossible && repo.reachedSearches(taken.Start) && h.canRead(user, repo, taken) == impossible
+func (h *history) barredThen(user string, repo *repository, snapshot string, taken window) bool {
+	return repo.named("", taken) == impossible && h.inSnapshot(repo, snapshot, taken) && h.canRead(user, repo, taken) == impossible
 }
 
-// reachedSearches reports whether an answer before a time proves that later snapshots have the repository's settings.
+// inSnapshot reports whether an answer at a snapshot, or one before it was taken, proves that it has the repository's settings.
 // A change of settings is answered once searches see it. A push is acknowledged sooner, even one that creates its repository.
-func (r *repository) reachedSearches(before time.Duration) bool {
-	if r.parent != nil && r.parent.reachedSearches(before) {
+func (h *history) inSnapshot(repo *repository, snapshot string, taken window) bool {
+	if repo.parent != nil && h.inSnapshot(repo.parent, snapshot, taken) {
 		return true
 	}
-	return r.lastShown(before) != r.root || slices.ContainsFunc(r.settings, func(set *write) bool { return set.ok() && set.End < before })
+	shown := h.pinned[repoAt{repo, snapshot}] != nil || repo.lastShown(taken.Start) != repo.root
+	return shown || slices.ContainsFunc(repo.settings, func(set *write) bool { return set.ok() && set.End < taken.Start })
 }
 
 // canReadAs says whether the user could read the repository under this name.

@@ -108,6 +108,22 @@ func TestASnapshotMayLackARepositoryThatOnlyAPushHasMade(t *testing.T) {
 		"empty after a search showed it":   breaks(RuleSnapshot, afterGrant(func(s *story) { s.findsC1(admin) }, empty)),
 		"empty after a push that waited":   breaks(RuleSnapshot, afterGrant(func(s *story) { s.pushC2().Ack.Searchable = true }, empty)),
 		"empty after a change of settings": breaks(RuleSnapshot, afterGrant(func(s *story) { s.revoke() }, empty)),
+		"empty where another caller saw it": breaks(RuleSnapshot, func(s *story) {
+			afterGrant(nothing, empty)(s)
+			snapshot := s.events[len(s.events)-1].Read.Snapshot
+			s.read(read{User: admin, Snapshot: snapshot, Folder: true, Tree: &contract.Tree{Commit: "c1", Entries: entries}})
+		}),
+		"named where another caller saw it": {[]Rule{RuleSnapshot, RuleForm}, func(s *story) {
+			*s = story{}
+			s.push("c1", "", file("a", "word a1"), file("b", "word b1"))
+			first := s.page("s") // which isn't full
+			partial(first.Answer, contract.ReasonLimit)
+			s.publish()
+			second := s.page("s")
+			second.Answer.Commits[repoName] = ""
+			s.walk("bob", 2, first, second)
+			s.read(read{User: admin, Snapshot: "s", Folder: true, Tree: &contract.Tree{Commit: "c1", Entries: entries}})
+		}},
 	})
 }
 

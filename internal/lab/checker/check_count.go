@@ -14,6 +14,7 @@ func (s span) holds(files int) bool { return s.least <= files && files <= s.most
 
 // count checks a count by repository or by ref. An estimate may be any number, so only its names are checked.
 func (w *walk) count(p page) {
+	w.snapshot = p.Count.Snapshot
 	w.first, w.whole = p.window, p.window
 	w.damage(page{Answer: &contract.Page{Coverage: p.Count.Coverage}})
 	w.coverage(&p.Count.Coverage)

@@ -81,9 +81,9 @@ func (j judge) repository(r *read) {
 		j.broke(RuleAccess, "the caller can read no repository of that name")
 		return
 	}
-	meant = slices.DeleteFunc(meant, func(repo *repository) bool { return j.barredThen(r.User, repo, taken) })
+	meant = slices.DeleteFunc(meant, func(repo *repository) bool { return j.barredThen(r.User, repo, r.Snapshot, taken) })
 	if len(meant) == 0 {
-		j.broke(RuleSnapshot, "the caller couldn't read it when the snapshot was taken")
+		j.broke(RuleSnapshot, "the caller couldn't read it when the snapshot was taken, and got %.300s", r.answer())
 		return
 	}
 	switch r.kind() {

@@ -16,10 +16,11 @@ import (
 type walk struct {
 	judge
 	*search
-	matcher *oracle.Matcher
-	pages   []page
-	first   window // in which the snapshot was taken
-	whole   window
+	matcher  *oracle.Matcher
+	pages    []page
+	snapshot string
+	first    window // in which the snapshot was taken
+	whole    window
 
 	limit, maxLines, maxLocations int
 
@@ -62,6 +63,7 @@ func (j judge) search(s *search) error {
 	if len(w.pages) == 0 {
 		return nil
 	}
+	w.snapshot = w.pages[0].Answer.Snapshot
 	w.first, w.whole = w.pages[0].window, window{w.pages[0].Start, w.pages[len(w.pages)-1].End}
 	w.limit, w.maxLines, w.maxLocations = cmp.Or(s.Request.Limit, 50), cmp.Or(s.Request.MaxLines, 10), cmp.Or(s.Request.MaxLocations, 5)
 	if s.Export {
@@ -203,7 +205,7 @@ func (w *walk) mayName(name string) []*repository {
 		w.broke(RuleAccess, "it names %s, which the caller can't read", name)
 		return nil
 	}
-	repos = slices.DeleteFunc(repos, func(repo *repository) bool { return w.barredThen(w.User, repo, w.first) })
+	repos = slices.DeleteFunc(repos, func(repo *repository) bool { return w.barredThen(w.User, repo, w.snapshot, w.first) })
 	if len(repos) == 0 {
 		w.broke(RuleSnapshot, "it names %s, which the caller couldn't read when the snapshot was taken", name)
 	}
