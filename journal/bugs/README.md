@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since d26cf91
 
+- [A cached slice outlived its replica](a-slice-outlived-its-replica.md)
 - [A test's proxy cut an export short](a-tests-proxy-cut-an-export.md)
 - [The checker took an empty folder for a leak](checker-took-a-push-for-a-snapshot.md)
 - [A list's time told of private names](lists-timed-private-names.md)

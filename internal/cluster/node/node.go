@@ -77,8 +77,11 @@ type Node struct {
 	prover  *storeproof.Prover
 	// delivered holds the slices that came with the log, until they are staged. used holds those that were
 	// staged last, since the pushes that share a bundle come in several entries, and a feeder sends their slice once.
-	delivered, used *lru.Cache[wire.SliceKey, []byte]
-	readers         *readerCache
+	delivered *lru.Cache[wire.SliceKey, []byte]
+	used      *lru.Cache[usedSlice, []byte]
+	// replicasOpened gives each replica its serial number.
+	replicasOpened atomic.Uint64
+	readers        *readerCache
 	// workers stage, apply and merge for all replicas.
 	workers *workers.Pool
 	// Small pushes have a lane of their own, so they never queue behind a large one.
@@ -120,7 +123,7 @@ func New(config Config) *Node {
 	n.probe.WhenCalm = calmProbeEvery
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
-	n.used = lru.New[wire.SliceKey, []byte](2 * feeder.RememberedSlices) // They aren't staged in the order in which they came.
+	n.used = lru.New[usedSlice, []byte](2 * feeder.RememberedSlices) // They aren't staged in the order in which they came.
 	n.hosted.Store(&map[uint32]*host{})
 	return n
 }

@@ -22,6 +22,8 @@ const maxBacklog = 512
 // ahead of them, and each is applied once the pushes that it publishes are staged.
 type replica struct {
 	*host
+	// serial tells it from every other replica that its process has opened.
+	serial uint64
 	engine *shard.Shard
 	// ctx ends when the replica is retired, and fail retires it.
 	ctx   context.Context
@@ -73,6 +75,7 @@ type step struct {
 
 func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 	r := &replica{host: h, engine: engine, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
+	r.serial = h.feed.replicasOpened.Add(1)
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)

@@ -64,6 +64,13 @@ type share struct {
 
 func (s share) key() wire.SliceKey { return wire.SliceKey{Object: s.ref.Object, Shard: s.slice} }
 
+// usedSlice names a slice that one replica has staged. One that replaces it starts
+// from what is stored, as it would after a restart, and so finds out if a bundle is lost.
+type usedSlice struct {
+	wire.SliceKey
+	replica uint64
+}
+
 // weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
 func (s share) weight(cores float64) int64 {
 	bytes := cmp.Or(s.ref.LargestSlice, s.push.Bytes/uint64(len(s.push.Bundles)))
@@ -252,7 +259,7 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 	}
 	slice, err := bundle.DecodeSlice(part.ref, data)
 	if err == nil && isOnlyBundle {
-		r.feed.used.Add(part.key(), data, len(data))
+		r.feed.used.Add(usedSlice{part.key(), r.serial}, data, len(data))
 	}
 	r.feed.delivered.Take(part.key()) // Only now, so that another push of the bundle finds it in one or the other.
 	return slice, err
@@ -263,7 +270,7 @@ func (r *replica) fetchStored(ctx context.Context, part share, attempt int, time
 	if data, ok := r.feed.delivered.Get(part.key()); ok {
 		return data, nil
 	}
-	if data, ok := r.feed.used.Get(part.key()); ok {
+	if data, ok := r.feed.used.Get(usedSlice{part.key(), r.serial}); ok {
 		return data, nil
 	}
 	slicesFetched.Inc()
