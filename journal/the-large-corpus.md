@@ -47,3 +47,27 @@ I first read the faults' spans from the time that I had asked for, and the load 
 The same visit asks what else needs real machines: whether the peak holds for ten minutes while this corpus is merged and checkpointed, and whether the checker finds every promise kept through a partition and power cuts, on today's push path.
 
 It is the same cluster at half the width. Of the targets on one machine, the one at 480 shards is still missed, so the full width isn't run.
+
+## The second answer
+
+**It no longer collapses, and the peak holds at a p99 of just under 100 ms. Five times the searches is still far out of reach.** This is one run of 5a69809d, on other machines. [The manual](../docs/performance/width.md#on-real-machines) has its table.
+
+| Offered | Good answers a second: before; now | Shard machines busy now, at the median |
+|---|---|---|
+| 1,100 | 68, with the settings switching; all but two searches | 58% |
+| 2,000 | 113; 1,127 | 76% |
+
+At 2,000, the gateways refused 31%, but another 15% were admitted and ended with `budget`, and the median search took 826 ms. So the bound still admits too many. No shard was missing.
+
+The ten minutes had 281,450 searches. By the visit's end, pushes had taken the unique content from 22 to 39 GB. The p99, minute by minute, was 86, 83, 81, 107, 110, 109, 90, 119, 99 and 93 ms. I didn't find what made the four slower ones; no gateway lost over 9% of its time on the whole.
+The 50 s on sixteen gateways were worse, at 143 ms. One gateway then lost 54% of its time to other tenants, and the import had just ended.
+
+The import took 66 s, or 220,000 files a second. The leader's fold and the loader had both changed since the first run, so their gains aren't separated. Its limit wasn't profiled again.
+
+The checker ran through a partition, one machine's loss of power, and then all machines' under load. It found no broken promise in 1,102 pushes and 6,519 pages. Garage's data was too large for the disk on which a cut drops unsynced writes, so for the store this was only a crash.
+The load sent no searches to the gateway that was cut off. Dead pairs weren't tried again, so the fix for their waking is unproved.
+
+## For the next run
+
+- The full width has never been run on this design. A search there waits for the slowest of twice as many owners and processes, so expect a p99 above 100 ms.
+- A call costs a shard process about 0.3 ms, and five times the searches needs 0.2. Each process still compiles the query for itself.
