@@ -31,7 +31,7 @@ func startGitea(t *testing.T) (realGitea, orgSync) {
 	}
 	s := newUser(t).site(t)
 	g := realGitea{harness.StartGitea(t, s.root.Path)}
-	readOnly := g.Run("admin", "user", "generate-access-token", "--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository", "--raw")
+	readOnly := g.NewToken("--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository")
 	g.call("POST /orgs", `{"username": "acme"}`)
 	return g, s.orgSync("gitea", g.URL+"/acme", readOnly)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -62,7 +63,7 @@ func StartGitea(t testing.TB, dir string) *Gitea {
 	g := &Gitea{URL: "http://" + address, t: t, dir: dir}
 	g.Run("migrate")
 	g.Run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
-	g.Token = g.Run("admin", "user", "generate-access-token", "--username=boss", "--scopes=all", "--raw")
+	g.Token = g.NewToken("--username=boss", "--scopes=all")
 	g.start()
 	t.Cleanup(func() { _ = g.server.Wait() }) // The test's context kills it.
 	return g
@@ -74,12 +75,21 @@ func (g *Gitea) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-// Run runs one of Gitea's commands, and returns the last line of its output. Log lines come before it.
+// Run runs one of Gitea's commands, and returns its output.
 func (g *Gitea) Run(args ...string) string {
 	out, err := g.command(args...).CombinedOutput()
 	require.NoError(g.t, err, "%s", out)
-	text := strings.TrimSpace(string(out))
-	return text[strings.LastIndex(text, "\n")+1:]
+	return string(out)
+}
+
+var giteaToken = regexp.MustCompile(`(?m)^[0-9a-f]{40}`)
+
+// NewToken makes an access token. Gitea logs in the background, so a log line may come before it or after it.
+func (g *Gitea) NewToken(flags ...string) string {
+	out := g.Run(append([]string{"admin", "user", "generate-access-token", "--raw"}, flags...)...)
+	token := giteaToken.FindString(out)
+	require.NotEmpty(g.t, token, out)
+	return token
 }
 
 func (g *Gitea) start() {

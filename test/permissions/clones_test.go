@@ -226,7 +226,7 @@ func TestAMembersTokenMirrorsItsPartWithoutPermissions(t *testing.T) {
 		g.addRepo("acme/"+name, true)
 	}
 	g.addTeam("acme", "eng", "read", code, []string{"a", "e"}, "ann")
-	token := g.Run("admin", "user", "generate-access-token", "--username=ann", "--token-name=sync", "--scopes=read:organization,read:repository", "--raw")
+	token := g.NewToken("--username=ann", "--token-name=sync", "--scopes=read:organization,read:repository")
 	for _, path := range []string{"/acme", ""} {
 		s := startSpur(t, "gitea", g.URL+path, token)
 		out := s.run(append([]string{"sync", "--once", "--data", s.shop.Dir}, s.source...)...)

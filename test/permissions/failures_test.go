@@ -93,7 +93,7 @@ func TestWhenUnsureNothingIsGrantedOrRenewed(t *testing.T) {
 	require.Contains(t, c.s.run("status").Stdout, "permissions of "+c.proxyURL)
 
 	c.editUser("bob", "admin", true)
-	bobs := c.Run("admin", "user", "generate-access-token", "--username=bob", "--token-name=sync", "--scopes="+syncScopes, "--raw")
+	bobs := c.NewToken("--username=bob", "--token-name=sync", "--scopes="+syncScopes)
 	c.s.useHostToken(bobs)
 	demote := sync.OnceFunc(func() { c.editUser("bob", "admin", false) })
 	stop := c.intercept("/collaborators", func(http.ResponseWriter, *http.Request) bool {

@@ -74,7 +74,7 @@ func (g *gitea) mirror(upFlags ...string) *spur {
 }
 
 func (g *gitea) adminToken(scopes string) string {
-	return g.Run("admin", "user", "generate-access-token", "--username=boss", "--token-name="+rand.Text(), "--scopes="+scopes, "--raw")
+	return g.NewToken("--username=boss", "--token-name="+rand.Text(), "--scopes="+scopes)
 }
 
 // registerApp makes the OAuth application of the Spur at a URL.
