@@ -11,7 +11,7 @@ import (
 // the other, until `spur upgrade finish` raises the cluster's format. CONTRIBUTING.md says what a new format must do.
 const (
 	// Format is the newest that this release knows, and that of the clusters which it begins.
-	Format = 5
+	Format = 6
 	// OldestFormat is the oldest that it can serve. It converts an older cluster as it starts, which takes a full stop.
 	OldestFormat = 5
 	// ShardFormat is the format with which a shard's files last changed. A replica writes only those files, whatever

@@ -96,7 +96,7 @@ func TestOnlyAHugeRepositoryIsRefiledInALaterEntry(t *testing.T) {
 }
 
 func TestNoEntryOfAnOldFormatDefersARefiling(t *testing.T) {
-	for format := uint32(1); format < Format; format++ {
+	for format := uint32(1); format < 5; format++ {
 		h := openAt(t, t.TempDir())
 		write := func(batch *wire.Batch, command *wire.Command) {
 			command.Id = fmt.Append(nil, h.Meta().Epoch)

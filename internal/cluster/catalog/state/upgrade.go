@@ -13,7 +13,7 @@ import (
 
 // Format is the newest version of entries. Which one is written is for NextFormat to say.
 //
-// This file is the boundary to older ones. Only it and the files named legacy*.go know that there are any.
+// This file is the boundary to those before 5. Only it and the files named legacy*.go know that there are any.
 //
 // A catalog may be given an old database at any position, and old entries after it. Those were answered long
 // ago, and shard processes hold the ids that they gave out. So they must fold exactly as they did, which
@@ -29,6 +29,10 @@ const Format = release.Format
 
 // IsCurrent reports whether requests may be answered from a state: whether it is of a format that this release serves.
 func IsCurrent(meta *wire.Meta) bool { return meta.Format >= release.OldestFormat }
+
+// HasFormat reports whether the cluster has reached a format. In the fold, that is the format of the entry being applied.
+// Each rule, field or command that came after release.OldestFormat asks this, and otherwise acts as the earlier release did.
+func (v *View) HasFormat(format uint32) bool { return v.meta.Format >= format }
 
 // NextFormat returns the format of an entry with these commands, after a state. It stays the cluster's until an upgrade is finished.
 func NextFormat(before *wire.Meta, commands []*wire.Command) uint32 {
