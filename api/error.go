@@ -14,6 +14,7 @@ const (
 	CodeUnauthenticated = "unauthenticated"
 	CodeForbidden       = "forbidden"
 	CodeNotFound        = "not_found"
+	CodeTooSlow         = "too_slow"
 	CodeBaseMismatch    = "base_mismatch"
 	CodeOtherSource     = "other_source"
 	CodeHasReaders      = "has_readers"
@@ -33,6 +34,7 @@ var statusOfCode = map[string]int{
 	CodeUnauthenticated: http.StatusUnauthorized,
 	CodeForbidden:       http.StatusForbidden,
 	CodeNotFound:        http.StatusNotFound,
+	CodeTooSlow:         http.StatusRequestTimeout,
 	CodeBaseMismatch:    http.StatusConflict,
 	CodeOtherSource:     http.StatusConflict,
 	CodeHasReaders:      http.StatusConflict,

@@ -54,6 +54,7 @@ func TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing(t *testing.T)
 		_, err := w.admin.Push(ctx, w.next("r", tiny("refused", 2500)...))
 		require.Error(t, err)
 		if refusal, ok := errors.AsType[*contract.Refusal](err); ok && refusal.Code == "too_large" {
+			require.NotEmpty(t, refusal.RetryAfter, "the room may return")
 			return nil
 		}
 		return err

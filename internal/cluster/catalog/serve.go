@@ -240,7 +240,8 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return result, err
 	}
 	// A refusal waits too, as it may tell of a change that searches don't see yet.
-	changesSource := cmd.GetAccept() != nil && result.Version != 0
+	// The repeat of a take-over changes nothing itself, but vouches for the first.
+	changesSource := cmd.GetAccept().GetTakeOver() || (cmd.GetAccept() != nil && result.Version != 0)
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
 		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })

@@ -98,7 +98,7 @@ func (t *tableRoom) admit(now time.Time, id []byte, wanted growth, touched func(
 		shards := touched()
 		if !t.hasRoom(wanted, shards) {
 			return &wire.Refusal{
-				Code: api.CodeTooLarge, Message: "the shards lack the memory to keep track of more files",
+				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files",
 				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",
 			}
 		}

@@ -40,9 +40,9 @@ func TestAPushIsRefusedOnlyForAProcessThatItTouches(t *testing.T) {
 		code   string
 	}{
 		"spread over all":                {growth{2000, 500}, []uint32{0, 1, 2, 3}, ""},
-		"a little more":                  {growth{2004, 501}, []uint32{0, 1, 2, 3}, api.CodeTooLarge},
+		"a little more":                  {growth{2004, 501}, []uint32{0, 1, 2, 3}, wire.CodeNoRoom},
 		"all on one shard":               {growth{1000, 1000}, []uint32{1}, ""},
-		"too much for that":              {growth{1001, 1001}, []uint32{1}, api.CodeTooLarge},
+		"too much for that":              {growth{1001, 1001}, []uint32{1}, wire.CodeNoRoom},
 		"only for the process with more": {growth{5000, 5000}, []uint32{3}, ""},
 	} {
 		var p twoProcesses
@@ -71,14 +71,14 @@ func TestPushesAtOnceCannotTakeTheSameRoom(t *testing.T) {
 
 	p.now = p.now.Add(reportedAfter)
 	p.report(400, 1000)
-	require.Equal(t, api.CodeTooLarge, p.ask("second", wanted, 0))
+	require.Equal(t, wire.CodeNoRoom, p.ask("second", wanted, 0))
 	require.Empty(t, p.ask("third", growth{400, 400}, 0))
 }
 
 func TestAProcessThatIsGoneLimitsNoPush(t *testing.T) {
 	var p twoProcesses
 	p.report(0, 0)
-	require.Equal(t, api.CodeTooLarge, p.ask("push", growth{1, 1}, 0))
+	require.Equal(t, wire.CodeNoRoom, p.ask("push", growth{1, 1}, 0))
 	p.review(p.now.Add(forgetTablesAfter), nil)
 	require.Empty(t, p.ask("push", growth{1, 1}, 0))
 }
@@ -103,7 +103,7 @@ func TestTheLeaderJudgesAPushByTheShardsThatItTouches(t *testing.T) {
 			for touched := range uint32(shards) {
 				accept := &wire.Accept{Name: fmt.Sprintf("o/%d-%d", full, touched), Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(touched))}
 				_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 1, PerShard: 1}})
-				require.Equal(t, touched == full, api.HasCode(err, api.CodeTooLarge), "shard %d is full, and the push touches %d: %v", full, touched, err)
+				require.Equal(t, touched == full, api.HasCode(err, wire.CodeNoRoom), "shard %d is full, and the push touches %d: %v", full, touched, err)
 			}
 		}
 	})

@@ -183,6 +183,8 @@ func (c *call) refusalOf(err error) *api.Error {
 	switch {
 	case isRefusal && refusal.Code == wire.CodeLeaseEnded:
 		return &api.Error{Code: api.CodeUnavailable, Message: refusal.Message, Hint: refusal.Hint, RetryAfter: leaseRetryAfter}
+	case isRefusal && refusal.Code == wire.CodeNoRoom:
+		return &api.Error{Code: api.CodeTooLarge, Message: refusal.Message, Hint: refusal.Hint, RetryAfter: time.Minute}
 	case isRefusal:
 		return refusal
 	}
@@ -217,10 +219,10 @@ func (c *call) finish(err error) string {
 }
 
 func (c *call) refuse(refusal *api.Error) {
-	switch refusal.Status() {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	switch status := refusal.Status(); {
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable, refusal.RetryAfter > 0:
 		c.w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(refusal.RetryAfter.Seconds())))))
-	case http.StatusUnauthorized:
+	case status == http.StatusUnauthorized:
 		challenge := `Bearer realm="spur"`
 		if c.r.Header.Get("Authorization") != "" {
 			challenge += `, error="invalid_token"`

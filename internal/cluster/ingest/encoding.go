@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
@@ -41,6 +42,9 @@ func unreadable(err error) error {
 	}
 	if errors.Is(err, errTooSlow) {
 		return api.Errorf(api.CodeTooLarge, splitHint, "the push has taken over %.0f minutes to arrive", limits.PushTime.Minutes())
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return api.Errorf(api.CodeTooSlow, "Nothing has changed. Check the network, and send the push again.", "the upload has stalled")
 	}
 	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 		return api.Errorf(api.CodeTooLarge, "Compress at a lower level.", "the body's zstd window is over %d MiB", limits.ZstdWindowBytes>>20)
