@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math/bits"
 	"slices"
 	"unicode/utf16"
@@ -29,17 +30,20 @@ var strict = json.RejectUnknownMembers(true)
 // belong to an inner object, but no inner object has such a member, so the library then rejects
 // the line. In any doubtful case the library decides.
 func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
-	const space = " \t\r\n"
-	_, rest, usual := bytes.Cut(text, []byte(`"content":`))
-	if !usual && len(text) > longLine {
-		rest = afterContentName(text)
+	rest, err := afterContentName(text)
+	if err != nil {
+		return line, nil, err
 	}
 	rest = bytes.TrimLeft(rest, space)
 	if len(rest) > 0 && rest[0] == '"' {
 		content, end := unquote(rest[1:])
 		open := len(text) - len(rest) + 1
-		if end >= 0 && json.Unmarshal(slices.Concat(text[:open], text[open+end:]), &line, strict) == nil {
-			return line, content, nil
+		if end >= 0 {
+			err := json.Unmarshal(slices.Concat(text[:open], text[open+end:]), &line, strict)
+			// There is no doubt which member of a long line this is.
+			if err == nil || len(text) > longLine {
+				return line, content, err
+			}
 		}
 	}
 	line = api.PushLine{}
@@ -50,25 +54,62 @@ func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 	return line, content, err
 }
 
-// afterContentName returns what follows "content": in a line that spells it in another way, or nil. The library would take twice the memory.
-func afterContentName(text []byte) []byte {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text)) // It reads a Buffer in place.
+const space = " \t\r\n"
+
+var errLongLine = fmt.Errorf(`it has over %d bytes besides a string in "content" or "content_base64"`, longLine)
+
+// afterContentName returns what follows "content": in a line, or nil.
+//
+// It refuses a line that is long for another reason than its content. The library's errors quote names and
+// values whole, and would take many times the memory that the line was admitted with.
+func afterContentName(text []byte) ([]byte, error) {
+	if len(text) <= longLine {
+		_, rest, _ := bytes.Cut(text, []byte(`"content":`))
+		return rest, nil
+	}
+	name, rest := findContent(text)
+	if rest == nil || len(text)-stringLength(rest) > longLine {
+		return nil, errLongLine
+	}
+	if name != "content" {
+		return nil, nil
+	}
+	return rest, nil
+}
+
+// findContent returns the name of the member that has a long line's content, however it is spelt, and the line from
+// that string's opening quote. rest is nil unless it begins within longLine bytes.
+func findContent(text []byte) (name string, rest []byte) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text[:longLine])) // It reads a Buffer in place.
 	if open, err := decoder.ReadToken(); err != nil || open.Kind() != jsontext.KindBeginObject {
-		return nil
+		return "", nil
 	}
 	for {
-		name, err := decoder.ReadToken()
-		if err != nil || name.Kind() != jsontext.KindString {
-			return nil
+		token, err := decoder.ReadToken()
+		if err != nil || token.Kind() != jsontext.KindString {
+			return "", nil
 		}
-		if name.String() == "content" {
-			_, rest, _ := bytes.Cut(text[decoder.InputOffset():], []byte(":"))
-			return rest
+		name, rest = token.String(), bytes.TrimLeft(text[decoder.InputOffset():], space+":")
+		if (name == "content" || name == "content_base64") && bytes.HasPrefix(rest, []byte(`"`)) {
+			return name, rest
 		}
 		if decoder.SkipValue() != nil {
-			return nil
+			return "", nil
 		}
 	}
+}
+
+// stringLength returns that of the JSON string with which text begins, or of all the text if the string has no end.
+func stringLength(text []byte) int {
+	for i := 1; i < len(text); i++ {
+		switch text[i] {
+		case '\\':
+			i++
+		case '"':
+			return i + 1
+		}
+	}
+	return len(text)
 }
 
 var escapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
