@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
@@ -60,45 +62,53 @@ func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire
 }
 
 // classifyWaiting makes the events that wait for one blob ready to publish, if its content has come.
+// The pusher decides how long that takes, and Apply needs p's lock. So it works on a copy of the events, without the lock.
 func (s *Shard) classifyWaiting(ctx context.Context, p *stagedPush, file *classifier) error {
 	defer file.free()
-	// The text may have to wait for memory, so it isn't read under p's lock.
-	if !p.waitsFor(file.id) || !file.readText() {
+	events := p.waitingFor(file.id)
+	if len(events) == 0 || !file.readText() {
 		return nil
 	}
-	for p.classify(file) {
+	for len(events) > 0 {
+		for i := range events {
+			if err := sched.Pause(ctx); err != nil {
+				return err
+			}
+			if !file.classify(&events[i]) {
+				return nil
+			}
+		}
 		if doc, needed := file.newCopy(); needed {
 			if err := s.addContent(ctx, []segment.Doc{doc}); err != nil {
 				return err
 			}
 		}
+		p.endWait(file.id, events)
+		events = p.waitingFor(file.id)
 	}
 	return nil
 }
 
-func (p *stagedPush) waitsFor(id blob.ID) bool {
+// waitingFor returns a copy of the events that wait for a blob.
+func (p *stagedPush) waitingFor(id blob.ID) []locations.Event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.unclassified[id]) > 0
+	return slices.Clone(p.unclassified[id])
 }
 
-// classify reports whether the events still wait for newCopy, whose doc can't be added under p's lock.
-func (p *stagedPush) classify(file *classifier) (uncovered bool) {
+// endWait puts what waitingFor gave, once it is classified, in place of the events that wait.
+// It does nothing if another batch has done that meanwhile, or if the push is over.
+func (p *stagedPush) endWait(id blob.ID, classified []locations.Event) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	events := p.unclassified[file.id]
-	if len(events) == 0 {
-		return false
+	waiting := p.unclassified[id]
+	isSame := func(a, b locations.Event) bool { return a.Attributes == b.Attributes && bytes.Equal(a.Path, b.Path) }
+	if len(waiting) < len(classified) || !slices.EqualFunc(waiting[:len(classified)], classified, isSame) {
+		return
 	}
-	for i := range events {
-		if !file.classify(&events[i]) {
-			return false
-		}
+	p.loose = append(p.loose, classified...)
+	p.unclassified[id] = waiting[len(classified):]
+	if len(waiting) == len(classified) {
+		delete(p.unclassified, id)
 	}
-	if !file.covered.Covers(file.grammars) {
-		return true
-	}
-	p.loose = append(p.loose, events...)
-	delete(p.unclassified, file.id)
-	return false
 }

@@ -36,7 +36,8 @@ func kindOf(path string) nameKind {
 		}
 	}
 	kind.manpage = enry.GetLanguagesByManpage(name, nil, nil) != nil
-	if kind.manpage {
+	// Manual pages have any number of extensions, and each kind costs a reading of the text.
+	if kind.manpage && heuristics()[filepath.Ext(name)] != nil {
 		kind.last = filepath.Ext(name)
 	}
 	return kind
