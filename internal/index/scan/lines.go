@@ -86,6 +86,7 @@ func (d *describer) packLines(out *wire.File, want *wire.Want, detail *wire.Deta
 		out.MoreLines = result.More
 		return
 	}
+	out.MoreLines = result.PassedOver
 	out.Rest = &wire.Want{
 		Shard: d.Shard, Blob: out.Blob, SkipLocations: true, AfterLocation: want.GetAfterLocation(),
 		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),

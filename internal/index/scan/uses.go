@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -111,14 +112,17 @@ func (d *describer) addUses(chunk *match.Chunk, names []string, grammar symbols.
 	d.usesOf(names, grammar, &d.uncharged).Each(match.LineOffset(*chunk, options.AfterLine+1), func(start, end int) (from int) {
 		marked = append(marked, match.Name{Start: start, End: end, IsUse: true})
 		if start >= lineEnd {
-			// Keeping room for uses takes their number, even if they are for a later piece.
-			if lines == int(options.MaxLines) || weight >= options.MaxBytes && !options.NamesFirst {
+			isForLaterPiece := weight >= options.MaxBytes
+			if lines == int(options.MaxLines) || isForLaterPiece && !options.NamesFirst {
 				return len(d.text)
 			}
 			rest, _, _ := bytes.Cut(d.text[start:], []byte("\n"))
 			lineEnd, shownEnd = start+len(rest), start+match.MaxLine
-			least := wire.Line{Text: rest[:min(len(rest), match.MaxLine/2)]}
+			least := wire.Line{Text: rest[:min(len(rest), match.MaxLine-2*utf8.UTFMax)]}
 			lines, weight = lines+1, weight+least.Weight()
+			if isForLaterPiece {
+				return lineEnd // Keeping room for such lines takes only their number.
+			}
 		}
 		if end >= shownEnd {
 			return lineEnd

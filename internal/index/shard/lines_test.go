@@ -57,15 +57,17 @@ func TestAPatternThatSpansLinesGivesTheSameLinesInPiecesOfAnySize(t *testing.T) 
 		for room := range uint32(1000) {
 			fetch := &wire.FetchRequest{View: req.View, Detail: &wire.Detail{MaxLines: maxLines, MaxLocations: 1}, MaxBytes: room}
 			var numbers []int
+			moreLines := false
 			piece := &wire.File{Rest: w.want(found.Hits[0])}
 			for piece.Rest != nil {
 				piece = w.fetch(fetch, piece.Rest, admin)
+				moreLines = moreLines || piece.MoreLines
 				for _, line := range unpack(t, piece) {
 					numbers = append(numbers, line.Number)
 				}
 			}
 			require.Equal(t, want, numbers, "in pieces of %d bytes", room)
-			require.True(t, piece.MoreLines)
+			require.True(t, moreLines, "in pieces of %d bytes", room)
 		}
 	}
 }

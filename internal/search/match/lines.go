@@ -60,6 +60,8 @@ type Result struct {
 	More bool
 	// Place is set if MaxBytes, and not MaxLines, ended the result. More is then set too.
 	Place []uint32
+	// PassedOver means that a line gave way to those with Names. A result that goes on from Place won't know of it.
+	PassedOver bool
 }
 
 // Collector builds the lines of one file after another, for one goroutine. Its zero value
@@ -176,8 +178,7 @@ func (c *Collector) addLines(chunk Chunk) {
 		if wanted && !hasName && len(c.result.Lines)+c.reserved >= int(c.options.MaxLines) {
 			wanted, c.passedOver = false, true
 		}
-		// A Place wouldn't tell that a line has been passed over.
-		if wanted && c.options.MaxBytes > 0 && c.weight >= c.options.MaxBytes && !c.passedOver {
+		if wanted && c.options.MaxBytes > 0 && c.weight >= c.options.MaxBytes {
 			c.result.More, c.result.Place = true, c.place(line.start, number)
 			break
 		}
@@ -366,6 +367,7 @@ func (c *Collector) addLine(text []byte, number uint32, offset int, defines bool
 // Finish returns what has been found in the file.
 func (c *Collector) Finish() Result {
 	result := c.result
+	result.PassedOver = c.passedOver
 	result.More = result.More || c.isNarrowed || c.passedOver
 	return result
 }
