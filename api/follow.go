@@ -61,6 +61,10 @@ type DefinitionList struct {
 	// With ReasonLimit, other definitions of the name may exist. A symbol: search lists them all.
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
+	// These three are as in a SearchResponse.
+	Damaged        []string `json:"damaged,omitempty"`
+	DamagedRepos   int      `json:"damaged_repos,omitzero"`
+	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Snapshot       string   `json:"snapshot"`
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`

@@ -875,6 +875,7 @@ components:
       properties:
         done: {type: boolean, enum: [true]}
         refs: {type: array, items: {type: string}, description: "The refs that ref: terms selected, with or without a match. Absent while shards are missing or a cursor follows."}
+        more_refs: {type: boolean, description: "Too many default branches were selected for refs to name them all."}
         files: {type: integer}
         partial: {type: boolean}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
@@ -925,6 +926,9 @@ components:
         name: {type: string, description: Empty if no name is at that place.}
         definitions: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Definition"}}
         sure: {type: boolean, description: Scopes and imports lead to one definition. Otherwise offer the choice.}
+        oversized_files: {type: integer}
+        damaged: {$ref: "#/components/schemas/Damaged"}
+        damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         partial: {type: boolean}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         snapshot: {type: string}

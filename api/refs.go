@@ -18,7 +18,7 @@ const (
 	MaxRefBytes = 255
 	// MaxRefs bounds the refs of one repository, since one write changes the access of them all.
 	MaxRefs = 256
-	// MaxRefsInScope bounds the readable refs that a query's ref: terms choose from.
+	// MaxRefsInScope bounds the readable refs that a query's ref: terms select.
 	MaxRefsInScope = 10_000
 )
 
@@ -78,7 +78,8 @@ func followsGitRules(ref string) bool {
 
 // RefList is the answer of GET /api/v1/refs?repo=[&snapshot=].
 type RefList struct {
-	// Branch is the default branch's name, such as "main", or "" if no push has given it.
+	// Branch is the name that came with the default branch's indexed commit, such as "main", or "" if none did.
+	// Until a commit is indexed, it is that of the acknowledged one.
 	Branch string `json:"branch"`
 	// Refs are in the order of Ref.Ref, so branches come before tags.
 	Refs []Ref `json:"refs"`

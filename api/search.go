@@ -279,6 +279,8 @@ type ExportDone struct {
 	// Refs names the refs that were searched, as a count ByRef does, whether or not they have a match.
 	// It comes at the end of an export that has ref: terms and lacks no shard.
 	Refs []string `json:"refs,omitempty"`
+	// MoreRefs says that too many default branches were searched for Refs to name them all.
+	MoreRefs bool `json:"more_refs,omitzero"`
 	// Cursor comes with ReasonBudget, and resumes the export.
 	Cursor string `json:"cursor,omitempty"`
 }

@@ -59,7 +59,13 @@ func (c *Client) PutRepo(ctx context.Context, name string, settings api.RepoSett
 
 // PatchRepo changes the settings that the patch names, or renames the repository.
 func (c *Client) PatchRepo(ctx context.Context, name string, patch api.RepoPatch) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "repos/" + name, once: true}, patch)
+	_, err := c.ChangeRepo(ctx, name, patch)
+	return err
+}
+
+// ChangeRepo is PatchRepo, and says whether new readers still wait.
+func (c *Client) ChangeRepo(ctx context.Context, name string, patch api.RepoPatch) (*api.Change, error) {
+	return call[api.Change](ctx, c, request{method: http.MethodPatch, path: "repos/" + name, once: true}, patch)
 }
 
 // DeleteRepo deletes a repository. A later one of that name starts empty.
@@ -69,12 +75,24 @@ func (c *Client) DeleteRepo(ctx context.Context, name string) error {
 
 // PutTeam replaces a team's members.
 func (c *Client) PutTeam(ctx context.Context, name string, members []string) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "teams/" + name, once: true}, api.Team{Members: members})
+	_, err := c.ReplaceTeam(ctx, name, members)
+	return err
+}
+
+// ReplaceTeam is PutTeam, and says whether new members still wait.
+func (c *Client) ReplaceTeam(ctx context.Context, name string, members []string) (*api.Change, error) {
+	return call[api.Change](ctx, c, request{method: http.MethodPut, path: "teams/" + name, once: true}, api.Team{Members: members})
 }
 
 // PatchTeam adds and removes members of a team, and creates it if need be.
 func (c *Client) PatchTeam(ctx context.Context, name string, patch api.TeamPatch) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "teams/" + name, once: true}, patch)
+	_, err := c.ChangeTeam(ctx, name, patch)
+	return err
+}
+
+// ChangeTeam is PatchTeam, and says whether new members still wait.
+func (c *Client) ChangeTeam(ctx context.Context, name string, patch api.TeamPatch) (*api.Change, error) {
+	return call[api.Change](ctx, c, request{method: http.MethodPatch, path: "teams/" + name, once: true}, patch)
 }
 
 // Teams yields every team's name. It ends after an error.

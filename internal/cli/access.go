@@ -169,7 +169,7 @@ func repoSetCommand() *cobra.Command {
 // patchRepos changes none unless all exist. After that, one that fails doesn't spare the rest from a revocation.
 func patchRepos(cmd *cobra.Command, c *client.Client, names []string, patch api.RepoPatch) error {
 	if len(names) == 1 {
-		return c.PatchRepo(cmd.Context(), names[0], patch)
+		return patchRepo(cmd, c, names[0], patch)
 	}
 	for _, name := range names {
 		if _, err := c.Repo(cmd.Context(), name); err != nil {
@@ -178,11 +178,24 @@ func patchRepos(cmd *cobra.Command, c *client.Client, names []string, patch api.
 	}
 	var failures []error
 	for _, name := range names {
-		if err := c.PatchRepo(cmd.Context(), name, patch); err != nil {
+		if err := patchRepo(cmd, c, name, patch); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", name, err))
 		}
 	}
 	return errors.Join(failures...)
+}
+
+func patchRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPatch) error {
+	change, err := c.ChangeRepo(cmd.Context(), name, patch)
+	tellIfPending(cmd, name, change)
+	return err
+}
+
+// tellIfPending takes the answer to a change of a repository or a team, which is nil if that failed.
+func tellIfPending(cmd *cobra.Command, name string, change *api.Change) {
+	if change != nil && change.Pending {
+		notef(cmd.ErrOrStderr(), "%s is changed, but new readers see the code only once indexing has caught up", name)
+	}
 }
 
 // reviewReaders trims the readers' names in place, and tells of each team that doesn't exist.

@@ -53,7 +53,7 @@ func asArgument(query string) string {
 // status keeps a script from taking "couldn't look everywhere" for "isn't there".
 func (o outcome) status() error {
 	switch {
-	case o.Shards.Missing > 0 || len(o.Damaged) > 0 || slices.Contains(o.Reasons, api.ReasonBudget):
+	case o.Shards.Missing > 0 || slices.Contains(o.Reasons, api.ReasonDamaged) || slices.Contains(o.Reasons, api.ReasonBudget):
 		return exitError
 	case o.files == 0:
 		return exitNegative

@@ -12,10 +12,14 @@ import (
 
 func teamCommand() *cobra.Command {
 	set := membersCommand("set", "Replace a team's members", func(cmd *cobra.Command, c *client.Client, team string, users []string) error {
-		return c.PutTeam(cmd.Context(), team, users)
+		change, err := c.ReplaceTeam(cmd.Context(), team, users)
+		tellIfPending(cmd, team, change)
+		return err
 	})
 	add := membersCommand("add", "Add members to a team", func(cmd *cobra.Command, c *client.Client, team string, users []string) error {
-		return c.PatchTeam(cmd.Context(), team, api.TeamPatch{Add: users})
+		change, err := c.ChangeTeam(cmd.Context(), team, api.TeamPatch{Add: users})
+		tellIfPending(cmd, team, change)
+		return err
 	})
 	remove := membersCommand("remove", "Remove members from a team", removeMembers)
 	empty := calling(&cobra.Command{Use: "clear TEAM", Short: "Remove all of a team's members", Args: cobra.ExactArgs(1)},

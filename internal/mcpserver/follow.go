@@ -117,7 +117,13 @@ func (t tools) usesText(ctx context.Context, longName string, list *api.Definiti
 		written += " ref:" + query.Quote(ref)
 	}
 	heading := fmt.Sprintf("USES, as search gives them for: %s\n", terminal.Safe(written))
-	page, err := t.fittingPage(ctx, api.SearchRequest{Query: written, Snapshot: list.Snapshot, Limit: usingFiles, MaxLines: defaultMaxLines, TimeoutMS: timeoutMS})
+	request := api.SearchRequest{Query: written, Snapshot: list.Snapshot, Limit: usingFiles, MaxLines: defaultMaxLines, TimeoutMS: timeoutMS}
+	page, err := t.fittingPage(ctx, request)
+	if api.HasCode(err, api.CodeSnapshotExpired) { // as when the repository has been renamed since
+		heading += "- They are of the newest commit, since that snapshot can't be searched any more.\n"
+		request.Snapshot = ""
+		page, err = t.fittingPage(ctx, request)
+	}
 	if err != nil {
 		return fmt.Sprintf("%sThat search FAILED: %s\n", heading, terminal.Safe(err.Error()))
 	}

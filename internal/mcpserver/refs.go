@@ -1,6 +1,7 @@
 package mcpserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -64,22 +65,34 @@ func (t tools) nameAt(ctx context.Context, name, ref, snapshot string) (string, 
 	if err != nil {
 		return "", err
 	}
-	var found []string
-	for _, listed := range list.Refs {
-		if listed.Ref == ref {
-			return listed.Name, nil
-		}
-		if api.ShortRef(listed.Ref) == ref {
-			found = append(found, listed.Ref)
-		}
+	names := namesOfRefs(repo, list)
+	if name, isWhole := names[ref]; isWhole {
+		return name, nil
 	}
+	branch, tag := names[api.BranchPrefix+ref], names[api.TagPrefix+ref]
 	switch {
-	case len(found) == 1:
-		return api.LongName(repo, found[0]), nil
-	case len(found) > 1:
-		return "", api.Errorf(api.CodeInvalidRequest, "Give "+strings.Join(found, " or ")+".", "%q is both a branch and a tag", ref)
-	case list.Branch != "" && strings.TrimPrefix(ref, api.BranchPrefix) == list.Branch:
-		return repo, nil
+	case branch != "" && tag != "":
+		return "", api.Errorf(api.CodeInvalidRequest, "Give "+api.BranchPrefix+ref+" or "+api.TagPrefix+ref+".", "%q is both a branch and a tag", ref)
+	case branch != "" || tag != "":
+		return cmp.Or(branch, tag), nil
+	case snapshot != "":
+		return "", api.Errorf(api.CodeNotFound, "It may since have been deleted, or have become the default branch. Try without the snapshot, or call list_refs.",
+			"no branch or tag %.80q of %s can be read at that snapshot", ref, repo)
 	}
 	return "", api.Errorf(api.CodeNotFound, "Call list_refs for those that are.", "no branch or tag %.80q of %s is indexed", ref, repo)
+}
+
+// namesOfRefs maps each ref in full, the default branch's too, to the name under which it is read.
+// A pushed ref takes the default branch's name, as in a query, but only once it is indexed.
+func namesOfRefs(repo string, list *api.RefList) map[string]string {
+	names := map[string]string{}
+	if list.Branch != "" {
+		names[api.BranchPrefix+list.Branch] = repo
+	}
+	for _, listed := range list.Refs {
+		if names[listed.Ref] == "" || listed.IndexedCommit != "" {
+			names[listed.Ref] = api.LongName(repo, listed.Ref)
+		}
+	}
+	return names
 }

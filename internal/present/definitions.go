@@ -10,7 +10,11 @@ import (
 // OfDefinitions returns the Coverage of a list of definitions.
 // It leaves out api.ReasonLimit, for which a page's remedies don't work: a symbol: search finds the others.
 func OfDefinitions(list *api.DefinitionList) Coverage {
-	return Coverage{Reasons: list.PartialReasons, Shards: list.Shards, Lag: list.Lag, Stale: list.Stale}.Without(api.ReasonLimit)
+	covered := Coverage{
+		Reasons: list.PartialReasons, Damaged: list.Damaged, DamagedRepos: list.DamagedRepos, Oversized: list.OversizedFiles,
+		Shards: list.Shards, Lag: list.Lag, Stale: list.Stale,
+	}
+	return covered.Without(api.ReasonLimit)
 }
 
 // MayHaveOthers reports whether a list of definitions was cut short.

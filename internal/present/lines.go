@@ -61,7 +61,7 @@ func (c *LineCount) Largest(limit int, done *api.ExportDone) ([]LineTally, Cover
 		return cmp.Or(b.Lines-a.Lines, strings.Compare(a.Name, b.Name))
 	})
 	covered := OfExport(done)
-	if len(groups) > limit {
+	if len(groups) > limit || done.MoreRefs && c.by == api.ByRef {
 		covered.Reasons = append(covered.Reasons, api.ReasonGroups)
 	}
 	return groups[:min(len(groups), limit)], covered

@@ -475,6 +475,9 @@ type BeginRequest struct {
 	KnownDamaged []byte `protobuf:"bytes,5,opt,name=known_damaged,json=knownDamaged,proto3" json:"known_damaged,omitempty"`
 	// The query is new, though the snapshot is old. So its names must still mean what they did then.
 	NewQuery bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
+	// For a query that Spur wrote itself: the repositories that its repo: terms stand for, by their names in small letters.
+	// So a rename doesn't change its meaning. Any other name means what it did at the snapshot.
+	RepoIds map[string]uint32 `protobuf:"bytes,340,rep,name=repo_ids,json=repoIds,proto3" json:"repo_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For a later page: the head at the first.
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
@@ -564,6 +567,13 @@ func (x *BeginRequest) GetNewQuery() bool {
 		return x.NewQuery
 	}
 	return false
+}
+
+func (x *BeginRequest) GetRepoIds() map[string]uint32 {
+	if x != nil {
+		return x.RepoIds
+	}
+	return nil
 }
 
 func (x *BeginRequest) GetRankedAt() uint64 {
@@ -1346,6 +1356,8 @@ type GetRepoResponse struct {
 	PushRate float32 `protobuf:"fixed32,81,opt,name=push_rate,json=pushRate,proto3" json:"push_rate,omitempty"`
 	// The same, for a gateway whose line of pushes has long been waiting for the shards.
 	FloodRate float32 `protobuf:"fixed32,82,opt,name=flood_rate,json=floodRate,proto3" json:"flood_rate,omitempty"`
+	// The caller has lately become its reader, and sees none of its commits at epoch.
+	HeldBack bool `protobuf:"varint,340,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
@@ -1469,6 +1481,13 @@ func (x *GetRepoResponse) GetFloodRate() float32 {
 		return x.FloodRate
 	}
 	return 0
+}
+
+func (x *GetRepoResponse) GetHeldBack() bool {
+	if x != nil {
+		return x.HeldBack
+	}
+	return false
 }
 
 func (x *GetRepoResponse) GetDamaged() bool {
@@ -5014,7 +5033,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x93\x03\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x8c\x04\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5023,11 +5042,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
-	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12\x1c\n" +
+	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12;\n" +
+	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
-	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\"R\n" +
+	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x1a:\n" +
+	"\fRepoIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"R\n" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -5093,7 +5116,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xbc\x05\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xda\x05\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5108,7 +5131,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x1b\n" +
 	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x1d\n" +
 	"\n" +
-	"flood_rate\x18R \x01(\x02R\tfloodRate\x12\x18\n" +
+	"flood_rate\x18R \x01(\x02R\tfloodRate\x12\x1c\n" +
+	"\theld_back\x18\xd4\x02 \x01(\bR\bheldBack\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
 	"\fkept_bundles\x18\x8c\x01 \x03(\v2\x0f.spur.BundleRefR\vkeptBundles\x12\"\n" +
@@ -5510,7 +5534,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5578,182 +5602,184 @@ var file_cluster_proto_goTypes = []any{
 	(*MoveLogResponse)(nil),         // 63: spur.MoveLogResponse
 	(*EtcdMember)(nil),              // 64: spur.EtcdMember
 	(*NodeStatus)(nil),              // 65: spur.NodeStatus
-	nil,                             // 66: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 67: spur.ListReposResponse.MirroredEntry
-	nil,                             // 68: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 69: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 70: spur.ReplicaReport.PushesEntry
-	nil,                             // 71: spur.SlicesResponse.SlicesEntry
-	nil,                             // 72: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 73: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 74: spur.Cluster
-	(*View)(nil),                    // 75: spur.View
-	(*Repo)(nil),                    // 76: spur.Repo
-	(*BundleRef)(nil),               // 77: spur.BundleRef
-	(*RefTotals)(nil),               // 78: spur.RefTotals
-	(*StoreMarker)(nil),             // 79: spur.StoreMarker
-	(*Sync)(nil),                    // 80: spur.Sync
-	(*Permissions)(nil),             // 81: spur.Permissions
-	(*SetTeam)(nil),                 // 82: spur.SetTeam
-	(*FormerName)(nil),              // 83: spur.FormerName
-	(*AddToken)(nil),                // 84: spur.AddToken
-	(*Node)(nil),                    // 85: spur.Node
-	(*Placement)(nil),               // 86: spur.Placement
-	(*LostPush)(nil),                // 87: spur.LostPush
-	(*Checkpoint)(nil),              // 88: spur.Checkpoint
-	(*Renewal)(nil),                 // 89: spur.Renewal
-	(*CheckpointFile)(nil),          // 90: spur.CheckpointFile
-	(*Update)(nil),                  // 91: spur.Update
-	(*Release)(nil),                 // 92: spur.Release
-	(*Command)(nil),                 // 93: spur.Command
-	(*Run)(nil),                     // 94: spur.Run
-	(*Result)(nil),                  // 95: spur.Result
-	(*Commit)(nil),                  // 96: spur.Commit
+	nil,                             // 66: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 67: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 68: spur.ListReposResponse.MirroredEntry
+	nil,                             // 69: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 70: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 71: spur.ReplicaReport.PushesEntry
+	nil,                             // 72: spur.SlicesResponse.SlicesEntry
+	nil,                             // 73: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 74: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 75: spur.Cluster
+	(*View)(nil),                    // 76: spur.View
+	(*Repo)(nil),                    // 77: spur.Repo
+	(*BundleRef)(nil),               // 78: spur.BundleRef
+	(*RefTotals)(nil),               // 79: spur.RefTotals
+	(*StoreMarker)(nil),             // 80: spur.StoreMarker
+	(*Sync)(nil),                    // 81: spur.Sync
+	(*Permissions)(nil),             // 82: spur.Permissions
+	(*SetTeam)(nil),                 // 83: spur.SetTeam
+	(*FormerName)(nil),              // 84: spur.FormerName
+	(*AddToken)(nil),                // 85: spur.AddToken
+	(*Node)(nil),                    // 86: spur.Node
+	(*Placement)(nil),               // 87: spur.Placement
+	(*LostPush)(nil),                // 88: spur.LostPush
+	(*Checkpoint)(nil),              // 89: spur.Checkpoint
+	(*Renewal)(nil),                 // 90: spur.Renewal
+	(*CheckpointFile)(nil),          // 91: spur.CheckpointFile
+	(*Update)(nil),                  // 92: spur.Update
+	(*Release)(nil),                 // 93: spur.Release
+	(*Command)(nil),                 // 94: spur.Command
+	(*Run)(nil),                     // 95: spur.Run
+	(*Result)(nil),                  // 96: spur.Result
+	(*Commit)(nil),                  // 97: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	9,   // 2: spur.BeginRequest.confirm:type_name -> spur.Provisional
-	74,  // 3: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	75,  // 4: spur.BeginResponse.view:type_name -> spur.View
-	11,  // 5: spur.BeginResponse.lag:type_name -> spur.Lag
-	11,  // 6: spur.BeginResponse.stale:type_name -> spur.Lag
-	13,  // 7: spur.BeginResponse.named:type_name -> spur.RepoName
-	9,   // 8: spur.BeginResponse.provisional:type_name -> spur.Provisional
-	12,  // 9: spur.Lag.behind:type_name -> spur.Behind
-	13,  // 10: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	4,   // 11: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	74,  // 12: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	76,  // 13: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	22,  // 14: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	77,  // 15: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	76,  // 16: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	78,  // 17: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
-	19,  // 18: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	79,  // 19: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	76,  // 20: spur.ListReposResponse.repos:type_name -> spur.Repo
-	66,  // 21: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	67,  // 22: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	4,   // 23: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	76,  // 24: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	68,  // 25: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	69,  // 26: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	80,  // 27: spur.SyncStatus.sync:type_name -> spur.Sync
-	11,  // 28: spur.MirrorStatus.stale:type_name -> spur.Lag
-	23,  // 29: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	25,  // 30: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	81,  // 31: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	23,  // 32: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	82,  // 33: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	83,  // 34: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	84,  // 35: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	37,  // 36: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	74,  // 37: spur.Map.cluster:type_name -> spur.Cluster
-	85,  // 38: spur.Map.nodes:type_name -> spur.Node
-	86,  // 39: spur.Map.placements:type_name -> spur.Placement
-	87,  // 40: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	88,  // 41: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	89,  // 42: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	79,  // 43: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	90,  // 44: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	88,  // 45: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	89,  // 46: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	49,  // 47: spur.AccessPage.history:type_name -> spur.PastWord
-	91,  // 48: spur.Updates.list:type_name -> spur.Update
-	54,  // 49: spur.Reports.list:type_name -> spur.NodeReport
-	92,  // 50: spur.Reports.release:type_name -> spur.Release
-	85,  // 51: spur.NodeReport.node:type_name -> spur.Node
-	55,  // 52: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	70,  // 53: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	87,  // 54: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	74,  // 55: spur.Assignment.cluster:type_name -> spur.Cluster
-	77,  // 56: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	71,  // 57: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	74,  // 58: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	11,  // 59: spur.ClusterStatus.lag:type_name -> spur.Lag
-	24,  // 60: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	65,  // 61: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 62: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	72,  // 63: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	73,  // 64: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	64,  // 65: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	92,  // 66: spur.CatalogHealth.release:type_name -> spur.Release
-	64,  // 67: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	92,  // 68: spur.EtcdMember.release:type_name -> spur.Release
-	85,  // 69: spur.NodeStatus.node:type_name -> spur.Node
-	22,  // 70: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	22,  // 71: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 72: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	92,  // 73: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 74: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	14,  // 75: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	16,  // 76: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	18,  // 77: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	20,  // 78: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	28,  // 79: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	32,  // 80: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	30,  // 81: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26,  // 82: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	34,  // 83: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 84: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	36,  // 85: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	40,  // 86: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	44,  // 87: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	47,  // 88: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	50,  // 89: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 90: spur.Catalog.Health:input_type -> spur.Empty
-	93,  // 91: spur.Catalog.Submit:input_type -> spur.Command
-	36,  // 92: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	39,  // 93: spur.Catalog.Pin:input_type -> spur.PinRequest
-	52,  // 94: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 95: spur.Catalog.Status:input_type -> spur.Empty
-	60,  // 96: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	42,  // 97: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	43,  // 98: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	46,  // 99: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 100: spur.Catalog.MoveLog:input_type -> spur.Empty
-	93,  // 101: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	39,  // 102: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 103: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	57,  // 104: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	94,  // 105: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 106: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 107: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 108: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 109: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 110: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 111: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 112: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 113: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 114: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 115: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 116: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 117: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 118: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 119: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 120: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 121: spur.Catalog.Follow:output_type -> spur.Updates
-	62,  // 122: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	95,  // 123: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 124: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 125: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 126: spur.Catalog.Report:output_type -> spur.Feeders
-	59,  // 127: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61,  // 128: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	96,  // 129: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 130: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 131: spur.Catalog.FindObject:output_type -> spur.Empty
-	63,  // 132: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	95,  // 133: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,   // 134: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 135: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	58,  // 136: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 137: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	106, // [106:138] is the sub-list for method output_type
-	74,  // [74:106] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	66,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	9,   // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
+	75,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	76,  // 5: spur.BeginResponse.view:type_name -> spur.View
+	11,  // 6: spur.BeginResponse.lag:type_name -> spur.Lag
+	11,  // 7: spur.BeginResponse.stale:type_name -> spur.Lag
+	13,  // 8: spur.BeginResponse.named:type_name -> spur.RepoName
+	9,   // 9: spur.BeginResponse.provisional:type_name -> spur.Provisional
+	12,  // 10: spur.Lag.behind:type_name -> spur.Behind
+	13,  // 11: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	4,   // 12: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	75,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	77,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	22,  // 15: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	78,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	77,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	79,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	19,  // 19: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
+	80,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	77,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
+	67,  // 22: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	68,  // 23: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	4,   // 24: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	77,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	69,  // 26: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	70,  // 27: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	81,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
+	11,  // 29: spur.MirrorStatus.stale:type_name -> spur.Lag
+	23,  // 30: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	25,  // 31: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	82,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	23,  // 33: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	83,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	84,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	85,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	37,  // 37: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	75,  // 38: spur.Map.cluster:type_name -> spur.Cluster
+	86,  // 39: spur.Map.nodes:type_name -> spur.Node
+	87,  // 40: spur.Map.placements:type_name -> spur.Placement
+	88,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	89,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	90,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	80,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	91,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	89,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	90,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	49,  // 48: spur.AccessPage.history:type_name -> spur.PastWord
+	92,  // 49: spur.Updates.list:type_name -> spur.Update
+	54,  // 50: spur.Reports.list:type_name -> spur.NodeReport
+	93,  // 51: spur.Reports.release:type_name -> spur.Release
+	86,  // 52: spur.NodeReport.node:type_name -> spur.Node
+	55,  // 53: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	71,  // 54: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	88,  // 55: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	75,  // 56: spur.Assignment.cluster:type_name -> spur.Cluster
+	78,  // 57: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	72,  // 58: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	75,  // 59: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	11,  // 60: spur.ClusterStatus.lag:type_name -> spur.Lag
+	24,  // 61: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	65,  // 62: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 63: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	73,  // 64: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	74,  // 65: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	64,  // 66: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	93,  // 67: spur.CatalogHealth.release:type_name -> spur.Release
+	64,  // 68: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	93,  // 69: spur.EtcdMember.release:type_name -> spur.Release
+	86,  // 70: spur.NodeStatus.node:type_name -> spur.Node
+	22,  // 71: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	22,  // 72: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 73: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	93,  // 74: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 75: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	14,  // 76: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	16,  // 77: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	18,  // 78: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	20,  // 79: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	28,  // 80: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	32,  // 81: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	30,  // 82: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26,  // 83: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	34,  // 84: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 85: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	36,  // 86: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	40,  // 87: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	44,  // 88: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	47,  // 89: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	50,  // 90: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 91: spur.Catalog.Health:input_type -> spur.Empty
+	94,  // 92: spur.Catalog.Submit:input_type -> spur.Command
+	36,  // 93: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	39,  // 94: spur.Catalog.Pin:input_type -> spur.PinRequest
+	52,  // 95: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 96: spur.Catalog.Status:input_type -> spur.Empty
+	60,  // 97: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	42,  // 98: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	43,  // 99: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	46,  // 100: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 101: spur.Catalog.MoveLog:input_type -> spur.Empty
+	94,  // 102: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	39,  // 103: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 104: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	57,  // 105: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	95,  // 106: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 107: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 108: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 109: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 110: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 111: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 112: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 113: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 114: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 115: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 116: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 117: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 118: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 119: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 120: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 121: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 122: spur.Catalog.Follow:output_type -> spur.Updates
+	62,  // 123: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	96,  // 124: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 125: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 126: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 127: spur.Catalog.Report:output_type -> spur.Feeders
+	59,  // 128: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61,  // 129: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	97,  // 130: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 131: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 132: spur.Catalog.FindObject:output_type -> spur.Empty
+	63,  // 133: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	96,  // 134: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	3,   // 135: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 136: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	58,  // 137: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 138: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	107, // [107:139] is the sub-list for method output_type
+	75,  // [75:107] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -5773,7 +5799,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

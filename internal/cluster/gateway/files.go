@@ -62,7 +62,7 @@ func (s *Server) openView(c *call) (*view, error) {
 	c.trail.Repo, c.trail.Path = p.Get("repo"), path
 	orLatest := p.flag("or_latest")
 	found, err := s.readRepo(c, p.Get("repo"), p)
-	if orLatest && api.HasCode(err, api.CodeSnapshotExpired) {
+	if orLatest && (api.HasCode(err, api.CodeSnapshotExpired) || awaitsIndexing(found)) {
 		p.Del("snapshot")
 		found, err = s.readRepo(c, p.Get("repo"), p)
 	}
@@ -72,7 +72,29 @@ func (s *Server) openView(c *call) (*view, error) {
 	if found.Damaged {
 		return nil, api.Errorf(api.CodeUnavailable, "Read it on the code host. A full push brings it back.", "%s is damaged: it has lost data, and is withheld", found.Repo.Name)
 	}
+	if awaitsIndexing(found) {
+		return nil, errNotIndexed(found, p.Get("snapshot"))
+	}
 	return &view{GetRepoResponse: found, tree: s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path: path}, nil
+}
+
+// awaitsIndexing reports whether a repository has a commit, but none that the caller sees at the snapshot. It mustn't pass for empty.
+func awaitsIndexing(found *wire.GetRepoResponse) bool {
+	return found.GetRepo().GetAcknowledged() != nil && found.Repo.Indexed == nil
+}
+
+func errNotIndexed(found *wire.GetRepoResponse, snapshot string) error {
+	const askAnew = "Ask again without the snapshot."
+	name := found.Repo.Name
+	switch {
+	case snapshot == "" && found.HeldBack:
+		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed for its new readers yet", name)
+	case snapshot == "":
+		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed yet: its first push is on the way", name)
+	case found.HeldBack:
+		return api.Errorf(api.CodeUnavailable, askAnew, "%s wasn't indexed for its new readers yet at that snapshot", name)
+	}
+	return api.Errorf(api.CodeNotFound, askAnew, "%s wasn't indexed yet at that snapshot", name)
 }
 
 func (v *view) lacks(what string) error {

@@ -59,6 +59,7 @@ func (s *Server) definitions(c *call) error {
 func (s *Server) sourceFile(v *view) searcher.SourceFile {
 	return searcher.SourceFile{
 		Point: v.Point(), Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Path: v.path, Blob: v.file.Blob, Attributes: v.file.Attributes,
+		ID: v.Repo.Id, RepoID: cmp.Or(v.Parent, v.Repo).Id,
 		InTree: func(ctx context.Context, read func(tree.Tree) error) error {
 			if err := s.readTree(ctx, v, read); err != nil {
 				return unreadableTree(err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -23,7 +24,7 @@ func (s *Server) listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	list := api.RefList{Branch: found.Repo.Acknowledged.GetBranch()}
+	list := api.RefList{Branch: cmp.Or(found.Repo.Indexed, found.Repo.Acknowledged).GetBranch()}
 	for _, row := range found.Refs.GetRepos() {
 		_, ref := api.SplitLongName(row.Name)
 		list.Refs = append(list.Refs, api.Ref{

@@ -44,6 +44,11 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	for _, repo := range repos {
 		names[repo.Id] = repo
 	}
+	if j.names != nil {
+		if err := j.names.apply(names); err != nil {
+			return nil, err
+		}
+	}
 	for _, file := range files {
 		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool {
 			if names[location.Repo] != nil {

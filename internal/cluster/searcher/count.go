@@ -50,6 +50,8 @@ type count struct {
 	by wire.CountRequest_By
 	// byRef keeps each ref apart from its repository.
 	byRef bool
+	// hasFewFiles says that a sample of all shards has shown far fewer matches than mostGroups.
+	hasFewFiles bool
 	// silent lists the shards that some round found missing. No later one waits for them.
 	silent roaring.Bitmap
 }
@@ -131,6 +133,7 @@ func (c *count) wantedHits() int {
 func (c *count) run() (round, error) {
 	best, err := c.firstRound()
 	for err == nil && best.rate < 1 && time.Until(c.deadline) > c.timeout/4 {
+		c.hasFewFiles = float64(*tally(best.hits(), best.rate).High)*best.scale <= mostGroups/2
 		rate := 1.0
 		if best.exactCost() > c.affordable() {
 			rate = best.rateFor(sampleHits, c.affordable()/2)
@@ -215,13 +218,22 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 	return c.ask(c.shards, rate, 4*max(c.affordable(), c.share(quickSample)), within)
 }
 
+// groupsPerShard shares mostGroups out among so many shards. All copies of a file are on one shard, so equal shares may not do.
+// But no round brings more groups than files, and where those are few, any shard may have them all.
+func (c *count) groupsPerShard(shards int) uint32 {
+	if c.hasFewFiles {
+		return mostGroups
+	}
+	return uint32(mostGroups / shards)
+}
+
 // ask sends a round, on which the shards work for at most so long. However short that is, a shard
 // has until the request's deadline to answer. A budget of zero is each process's allowance.
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
 	parts := max(1, len(shards))
 	asked := slices.DeleteFunc(slices.Clone(shards), c.silent.Contains)
 	resp, missing, err := roundTrip(c.driver, inHits, asked, c.Shards.Count, &wire.CountRequest{
-		View: c.stepView(c.begin.View), Shards: asked, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
+		View: c.stepView(c.begin.View), Shards: asked, By: c.by, Rate: rate, GroupsPerShard: c.groupsPerShard(parts),
 		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: budgetMS(within),
 	})
 	if missing != nil {

@@ -151,7 +151,7 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
 		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
-		done.Refs, err = e.searchedRefs(ctx)
+		done.Refs, done.MoreRefs, err = e.searchedRefs(ctx)
 		return done, err
 	}
 	_ = e.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: e.begin.View.ContentEpoch, Linger: true}) // At worst, resuming gets 410.

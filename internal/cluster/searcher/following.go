@@ -43,7 +43,7 @@ func (s *Searcher) Outline(ctx context.Context, who *wire.Credentials, file Sour
 // Definitions finds those of the name at a place in a file. The caller has checked that who may read it.
 func (s *Searcher) Definitions(ctx context.Context, who *wire.Credentials, file SourceFile, click api.Click) (*api.DefinitionList, error) {
 	deadline := time.Now().Add(time.Duration(click.TimeoutMS) * time.Millisecond)
-	code := &callersCode{clicked: file, missing: roaring.New()}
+	code := &callersCode{clicked: file, missing: roaring.New(), names: newFixedNames(file)}
 	code.sourceReader = sourceReader{Searcher: s, ctx: ctx, who: who, at: file.Point, deadline: deadline}
 	defer code.leave()
 	text, language, err := code.open(file)

@@ -24,6 +24,7 @@ import (
 type callersCode struct {
 	sourceReader
 	clicked SourceFile
+	names   *fixedNames
 	// err is the failure that ends the click. No part runs after it.
 	err     error
 	missing *roaring.Bitmap
@@ -32,6 +33,9 @@ type callersCode struct {
 	lag         api.Lag
 	stale       api.Stale
 	hasSearched bool
+	// damaged has the names that any search gave. The two numbers are the greatest that any gave.
+	damaged                 []string
+	damagedRepos, oversized int
 }
 
 // mayGoOn reports whether another part may begin.
@@ -70,7 +74,7 @@ func (c *callersCode) Search(q follow.Query) (hits []follow.Hit, more bool) {
 	if q.Elsewhere { // Forks and vendored copies would fill the answer.
 		req.Limit, req.MaxLocations = api.MaxDefinitions, 1
 	}
-	whole := &largerAnswer{missing: c.missing}
+	whole := &largerAnswer{missing: c.missing, names: c.names}
 	if q.Folder != "" && q.Repo == c.clicked.Repo && !q.Elsewhere {
 		whole.among = c.blobsIn(q.Folder)
 	}
@@ -97,6 +101,8 @@ func (c *callersCode) Search(q follow.Query) (hits []follow.Hit, more bool) {
 			c.addReason(reason)
 		}
 	}
+	c.damaged = append(c.damaged, page.Damaged...)
+	c.damagedRepos, c.oversized = max(c.damagedRepos, page.DamagedRepos), max(c.oversized, page.OversizedFiles)
 	if page.Lag.Repos > c.lag.Repos {
 		c.lag = page.Lag
 	}
@@ -116,7 +122,12 @@ func (c *callersCode) inTree(read func(context.Context, tree.Tree) error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, c.timeLeft())
 	defer cancel()
-	c.err = c.clicked.InTree(ctx, func(t tree.Tree) error { return read(ctx, t) })
+	err := c.clicked.InTree(ctx, func(t tree.Tree) error { return read(ctx, t) })
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		c.addReason(api.ReasonBudget)
+		return
+	}
+	c.err = err
 }
 
 // blobsIn returns those of the files in a folder of the click's repository, or nil if it has very many.
@@ -155,7 +166,7 @@ func (c *callersCode) Locate(path string) (file follow.File, exists bool) {
 func (c *callersCode) learnLag() error {
 	d := c.newDriver(c.ctx, c.timeLeft())
 	defer d.leave()
-	begin := &wire.BeginRequest{Credentials: c.who, Query: follow.Query{Repo: c.clicked.Repo}.String()}
+	begin := &wire.BeginRequest{Credentials: c.who, Query: follow.Query{Repo: c.clicked.Repo}.String(), RepoIds: c.names.ids}
 	j, err := c.enterAt(d, FormatSnapshot(c.at), begin, admit.Need{Work: cost.Request})
 	if err != nil {
 		return err
@@ -198,6 +209,10 @@ func (c *callersCode) answer(found follow.Answer) *api.DefinitionList {
 		Snapshot: FormatSnapshot(c.at), Lag: c.lag, Stale: c.stale,
 		Shards: api.Shards{Total: c.at.Cluster.Serving().Len(), Missing: int(c.missing.GetCardinality())},
 	}
+	slices.Sort(c.damaged)
+	damaged := slices.Compact(c.damaged)
+	list.Damaged, list.DamagedRepos = damaged[:min(len(damaged), api.MaxDamaged)], max(c.damagedRepos, len(damaged))
+	list.OversizedFiles = c.oversized
 	for _, d := range found.Definitions {
 		at := api.Location{Repo: d.Repo, Commit: d.Commit}
 		_, at.Ref = api.SplitLongName(d.Repo)

@@ -2,6 +2,7 @@ package searcher
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ type largerAnswer struct {
 	among []blob.ID
 	// missing gets the shards that the page lacks.
 	missing *roaring.Bitmap
+	names   *fixedNames
 }
 
 // searchFor is Search for a part of a larger answer, unless that is nil.
@@ -76,6 +78,9 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
 	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == ""
+	if whole != nil {
+		begin.RepoIds = maps.Clone(whole.names.ids) // A hedged call may outlast the page.
+	}
 	need := needOfPage(req)
 	p.memory = need.Memory
 	p.job, err = s.enterAt(p.driver, req.Snapshot, begin, need)
@@ -88,8 +93,8 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	if err := p.resume(cursor); err != nil {
 		return nil, err
 	}
-	if whole != nil && whole.among != nil {
-		p.keepHoldersOf(whole.among)
+	if whole != nil {
+		p.join(whole)
 	}
 	p.frontier = newFrontier(req.Limit, p.shards, cursor.After)
 	p.giveUp(p.gaps.missing)
@@ -119,6 +124,13 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		resp.Stats.Work = new(p.workDone())
 	}
 	return resp, nil
+}
+
+func (p *page) join(whole *largerAnswer) {
+	p.names = whole.names
+	if whole.among != nil {
+		p.keepHoldersOf(whole.among)
+	}
 }
 
 func (p *page) keepHoldersOf(blobs []blob.ID) {

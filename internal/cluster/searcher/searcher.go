@@ -92,6 +92,8 @@ type job struct {
 	// shards lists those in scope that have answered every round so far.
 	shards []uint32
 	gaps   gaps
+	// names is nil unless the job is a part of a larger answer.
+	names *fixedNames
 	// rankedAt is the log's head at the first page, if this is a later one.
 	rankedAt uint64
 	// due is when the answer is due, or nil if it has no such time.

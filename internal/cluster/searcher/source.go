@@ -33,6 +33,8 @@ type SourceFile struct {
 	Repo, Commit, Path string
 	Blob               blob.ID
 	Attributes         linguist.Attributes
+	// ID is that of the ref or the default branch, and RepoID that of its repository.
+	ID, RepoID uint32
 	// InTree calls read with the tree of that commit.
 	InTree func(ctx context.Context, read func(tree.Tree) error) error
 }

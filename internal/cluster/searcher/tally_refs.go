@@ -23,20 +23,24 @@ func (j *job) selectedRefs() (selected, sound *roaring.Bitmap, err error) {
 	return selected, roaring.AndNot(selected, damaged), nil
 }
 
-// searchedRefs is api.ExportDone.Refs.
-func (j *job) searchedRefs(ctx context.Context) (names []string, _ error) {
+// searchedRefs is api.ExportDone.Refs and MoreRefs.
+func (j *job) searchedRefs(ctx context.Context) (names []string, hasMore bool, _ error) {
 	_, sound, err := j.selectedRefs()
 	if err != nil || !j.gaps.missing.IsEmpty() {
-		return nil, err
+		return nil, false, err
 	}
-	repos, err := j.describeIDs(ctx, sound.ToArray())
+	others, areAll, err := j.otherDefaults(ctx, api.MaxRefsInScope)
+	if err != nil {
+		return nil, false, err
+	}
+	repos, err := j.describeIDs(ctx, roaring.Or(sound, others).ToArray())
 	for _, repo := range repos {
 		if wasSearched(repo) {
 			names = append(names, repo.Name)
 		}
 	}
 	slices.Sort(names)
-	return names, err
+	return names, !areAll, err
 }
 
 // wasSearched is false for one whose first push isn't searchable yet.
@@ -54,10 +58,15 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 	foldsRefs := !c.byRef && slices.ContainsFunc(groups, func(group *wire.Group) bool { return wire.IsRef(group.Repo) })
 	files := map[uint32]uint64{}
 	var ids []uint32
+	room := limit // for the default branches that are groups by themselves
 	take := func(id uint32) {
-		if wire.IsRef(id) || len(ids) < limit || (foldsRefs && selected.Contains(id)) {
+		switch {
+		case wire.IsRef(id) || foldsRefs && selected.Contains(id):
 			ids = append(ids, id)
-		} else {
+		case room > 0:
+			ids = append(ids, id)
+			room--
+		default:
 			hasMore = true
 		}
 	}
@@ -67,7 +76,12 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 	}
 	// Only a whole count shows that a ref has no match.
 	if c.byRef && r.rate == 1 && c.gaps.missing.IsEmpty() {
-		for _, id := range sound.ToArray() {
+		others, areAll, err := c.otherDefaults(c.ctx, limit)
+		if err != nil {
+			return nil, false, err
+		}
+		hasMore = hasMore || !areAll
+		for _, id := range roaring.Or(sound, others).ToArray() {
 			if files[id] == 0 {
 				take(id)
 			}

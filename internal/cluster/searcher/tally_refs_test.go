@@ -76,7 +76,7 @@ func TestAnExportNamesOnlyTheRefsThatWereSearched(t *testing.T) {
 	}
 	searched := func(view *wire.View, missing ...uint32) []string {
 		j := &job{Searcher: New(Config{Catalog: catalog}), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(missing...)}}
-		names, err := j.searchedRefs(t.Context())
+		names, _, err := j.searchedRefs(t.Context())
 		require.NoError(t, err)
 		return names
 	}

@@ -69,8 +69,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
+	s.repoIDs = req.RepoIds
 	s.resolve(q)
-	if req.NewQuery && s.namesHaveMoved() {
+	if req.NewQuery && len(req.RepoIds) == 0 && s.namesHaveMoved() {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")
 	}
 	if q.HasRefs() {

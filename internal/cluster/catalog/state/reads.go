@@ -47,7 +47,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if req.WithRefs {
 		resp.Refs = s.listRefs(repo.Id, at)
 	}
-	resp.Repo = repo
+	resp.Repo, resp.HeldBack = repo, s.withholds(repo.Id)
 	resp.Damaged, resp.NeedsFullPush = v.Damaged(repo.Id, epoch), v.needsFullPush(repo.Id)
 	if resp.NeedsFullPush && who.admin {
 		resp.KeptBundles = v.keptBundles(repo.Id)

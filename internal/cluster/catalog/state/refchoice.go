@@ -39,7 +39,7 @@ type refChoice struct {
 	// wantedBranches holds the verdicts of wantsBranch.
 	wantedBranches map[string]bool
 
-	// wildcards counts those of all ref: terms, and inScope the refs met so far.
+	// wildcards counts those of all ref: terms, and inScope the refs selected so far.
 	wildcards, inScope int
 	work               time.Duration
 }
@@ -73,7 +73,7 @@ func (s *scope) chooseRefs() error {
 	}
 	if c.isTooMuch() {
 		return api.Errorf(api.CodeTooManyRefs, "Narrow the query with repo: or org:. Without ref:, or with ref:HEAD, it searches all default branches.",
-			"there are too many branches and tags in scope; a query may choose from %d", api.MaxRefsInScope)
+			"there are too many branches and tags in scope; a query may select %d", api.MaxRefsInScope)
 	}
 	s.choice = c
 	return nil
@@ -135,7 +135,6 @@ func (c *refChoice) considerRefs(parent, owner uint32) refList {
 	stamped, _ := c.bytes(k)
 	then := decodeRefList(c.version(k, stamped, c.content))
 	for _, ref := range then {
-		c.inScope++
 		c.work += cost.CatalogStep
 		c.consider(candidate{id: ref.id, parent: parent, owner: owner, ref: ref.name})
 	}
@@ -183,8 +182,11 @@ func (c *refChoice) consider(one candidate) {
 	}
 	if one.isNewer {
 		c.newer.Add(one.id)
-	} else {
-		c.selected.Add(one.id)
+		return
+	}
+	c.selected.Add(one.id)
+	if wire.IsRef(one.id) {
+		c.inScope++
 	}
 }
 
@@ -235,7 +237,7 @@ func (c *refChoice) allowsDefaultsOf(owner string) bool {
 		if c.query.Terms[i].Kind == query.Ref {
 			return c.holdsFor(candidate{id: noName, parent: noName}, i)
 		}
-		return holdsForOwner(&c.query.Terms[i], owner)
+		return c.query.Terms[i].HoldsForOwner(owner)
 	})
 }
 

@@ -232,7 +232,7 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 		require.Equal(t, []uint32{v.repoID("o/r")}, slices.Compact(met))
 	})
 
-	for text, isRefused := range map[string]bool{"ref:t1": true, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
+	for text, isRefused := range map[string]bool{"ref:t*": true, "ref:t1": false, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
 		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
 		require.Equal(t, isRefused, api.HasCode(err, api.CodeTooManyRefs), "%s: %v", text, err)
 	}

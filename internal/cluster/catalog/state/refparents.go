@@ -89,24 +89,13 @@ func (c *refChoice) otherAudiences(anyOwner bool) iter.Seq[access.Word] {
 
 // allowsOwnerCalled is allowsOwner by name.
 func (c *refChoice) allowsOwnerCalled(name string) bool {
-	return query.No != c.query.Eval(func(i int) query.Tri { return holdsForOwner(&c.query.Terms[i], name) })
+	return query.No != c.query.Eval(func(i int) query.Tri { return c.query.Terms[i].HoldsForOwner(name) })
 }
 
-// holdsForOwner evaluates a term for those of an owner's repositories that the query doesn't name.
-// It goes by the owner's name. Ids would tell which owners exist, since all the others share the id 0.
-func holdsForOwner(term *query.Term, owner string) query.Tri {
-	switch {
-	case term.Kind == query.Org && term.Name == owner:
-		return query.Yes
-	case term.Kind.NamesRepos():
-		return query.No
-	}
-	return query.Maybe
-}
-
+// readableLists has the lists of now too, since a ref that is newer than the snapshot is listed only under its repository's present readers.
 func (c *refChoice) readableLists() *roaring.Bitmap {
 	if !c.then.Admin {
-		return c.then.Lists
+		return roaring.Or(c.then.Lists, c.reader.Lists)
 	}
 	all := roaring.New()
 	all.AddRange(1, uint64(c.meta.LastList)+1)

@@ -1,0 +1,101 @@
+package searcher
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// mostDefaultPages bounds the calls that one request makes to list default branches.
+const mostDefaultPages = 2 * api.MaxRefsInScope / describeBatch
+
+// anyOwner stands for the owners that a query doesn't name. To the catalog's list, it is all owners.
+const anyOwner = ""
+
+// otherDefaults returns the default branches that ref:HEAD or ref:* selects, but for the damaged and the empty ones. A search doesn't need them listed,
+// and they may be millions, so wire.RefScope leaves them out. It stops once it has more than are wanted.
+func (j *job) otherDefaults(ctx context.Context, wanted int) (ids *roaring.Bitmap, areAll bool, _ error) {
+	ids = roaring.New()
+	if !j.begin.View.Refs.GetOtherDefaults() {
+		return ids, true, nil
+	}
+	selects, err := j.selectionOfDefaults()
+	if err != nil {
+		return nil, false, err
+	}
+	var todo []*wire.ListReadableRequest
+	for _, owner := range j.ownersInScope() {
+		todo = append(todo, &wire.ListReadableRequest{Credentials: j.caller, Owner: owner, NamesAt: j.begin.View.ContentEpoch, Limit: describeBatch})
+	}
+	for pages := 0; len(todo) > 0 && pages < mostDefaultPages && ids.GetCardinality() <= uint64(wanted); pages++ {
+		req := todo[0]
+		todo = todo[1:]
+		ctx, cancel := catalogContext(ctx, j.due)
+		page, err := j.Catalog.ListReadable(ctx, req)
+		cancel()
+		if err != nil {
+			return nil, false, err
+		}
+		for _, repo := range page.Repos {
+			if selects(repo) {
+				ids.Add(repo.Id)
+			}
+		}
+		if len(page.Last) > 0 {
+			todo = append(todo, &wire.ListReadableRequest{Credentials: j.caller, Owner: req.Owner, NamesAt: page.NamesAt, Limit: describeBatch, After: page.Last})
+		}
+	}
+	return ids, len(todo) == 0, nil
+}
+
+// ownersInScope returns the owners that the query keeps to, or else anyOwner.
+func (j *job) ownersInScope() (owners []string) {
+	allows := func(owner string) bool {
+		return j.query.Eval(func(i int) query.Tri { return j.query.Terms[i].HoldsForOwner(owner) }) != query.No
+	}
+	if allows(anyOwner) {
+		return []string{anyOwner}
+	}
+	for _, term := range j.query.Terms {
+		if term.Kind == query.Org && !slices.Contains(owners, term.Name) && allows(term.Name) {
+			owners = append(owners, term.Name)
+		}
+	}
+	return owners
+}
+
+// selectionOfDefaults returns a test of whether a repository's default branch was searched.
+func (j *job) selectionOfDefaults() (func(*wire.Repo) bool, error) {
+	damaged, err := wire.DecodeBitmap(j.begin.View.Damaged.GetRepos())
+	if err != nil {
+		return nil, err
+	}
+	var byName []*roaring.Bitmap
+	for _, term := range j.begin.View.Refs.Terms {
+		ids, err := wire.DecodeBitmap(term.Ids)
+		if err != nil {
+			return nil, err
+		}
+		byName = append(byName, ids)
+	}
+	return func(repo *wire.Repo) bool {
+		owner, _, _ := strings.Cut(strings.ToLower(repo.Name), "/")
+		verdict := j.query.Eval(func(i int) query.Tri {
+			switch term := &j.query.Terms[i]; {
+			case byName[i].Contains(repo.Id), term.Kind == query.Ref && term.SelectsDefaults():
+				return query.Yes
+			case term.Kind == query.Ref:
+				return query.No
+			default:
+				return term.HoldsForOwner(owner)
+			}
+		})
+		return verdict != query.No && repo.Indexed != nil && !damaged.Contains(repo.Id)
+	}, nil
+}
