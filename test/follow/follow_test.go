@@ -5,10 +5,14 @@
 // With no flags it uses a part of Spur and of Python's standard library. To measure other checkouts:
 //
 //	go test -tags integration ./test/follow -v -clicks 3000 -repos DIR/OWNER/NAME,…
+//
+// Go and Python are judged at once. For C, Java and TypeScript, first have an oracle in testdata write DIR/OWNER/NAME.json.
 package follow_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -43,7 +47,7 @@ var (
 type click struct {
 	Path         string
 	Line, Offset int
-	// Kind is local, package, imported or member.
+	// Kind is local, package, imported or member, or library if the checkout doesn't define it.
 	Kind string
 	// Truth has each right answer, as path:line.
 	Truth []string
@@ -78,14 +82,15 @@ func TestClicksFindTrueDefinitions(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			names, grammar := allNames(files[c.name])
 			t.Logf("%-14s %v", "any name", measureAny(t, reader, c.name, names))
+			if listed := c.listedClicks(t, files[c.name]); listed != nil {
+				measure(t, reader, c.name, listed)
+				return
+			}
 			oracle := oracles[grammar]
 			if oracle == nil {
 				return
 			}
 			scores := measure(t, reader, c.name, oracle(t, c.root, files[c.name]))
-			for _, kind := range slices.Sorted(maps.Keys(scores)) {
-				t.Logf("%-14s %v", kind, scores[kind])
-			}
 			require.GreaterOrEqual(t, scores["all"].percent(scores["all"].first), 92.0)
 			require.GreaterOrEqual(t, scores["all"].percent(scores["all"].firstThree), 97.0)
 		})
@@ -120,6 +125,21 @@ func (c checkout) read(t *testing.T) (files []contract.File) {
 	return files
 }
 
+// listedClicks returns the clicks in the files that an oracle has listed beside the checkout, or nil if none has.
+func (c checkout) listedClicks(t *testing.T, files []contract.File) (clicks []click) {
+	text, err := os.ReadFile(c.root + ".json")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &clicks))
+	pushed := map[string]bool{}
+	for _, file := range files {
+		pushed[file.Path] = true
+	}
+	return slices.DeleteFunc(clicks, func(one click) bool { return !pushed[one.Path] })
+}
+
 func sample(clicks []click) []click {
 	random := rand.New(rand.NewPCG(1, 1))
 	random.Shuffle(len(clicks), func(i, j int) { clicks[i], clicks[j] = clicks[j], clicks[i] })
@@ -146,10 +166,14 @@ func measure(t *testing.T, reader *client.Client, repo string, clicks []click) m
 		}
 		rank := slices.IndexFunc(places, func(place string) bool { return slices.Contains(c.Truth, place) })
 		if rank != 0 && *showMisses {
-			t.Logf("miss: %s %s:%d:%d %s is at %s; rank %d, sure %t, got %v", c.Kind, c.Path, c.Line, c.Offset, answer.Name, c.Truth[0], rank+1, answer.Sure, places[:min(len(places), 1)])
+			t.Logf("miss: %s %s:%d:%d %s is at %s; rank %d, sure %t, got %v", c.Kind, c.Path, c.Line, c.Offset, answer.Name, c.Truth[:min(len(c.Truth), 2)], rank+1, answer.Sure, places[:min(len(places), 1)])
 		}
 		kinds := []string{"all", c.Kind}
-		if c.Kind != "local" {
+		switch c.Kind {
+		case "library":
+			kinds = []string{c.Kind}
+		case "local":
+		default:
 			kinds = append(kinds, "all but local")
 		}
 		for _, kind := range kinds {
@@ -158,6 +182,9 @@ func measure(t *testing.T, reader *client.Client, repo string, clicks []click) m
 			}
 			scores[kind].add(rank, answer.Sure, took)
 		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(scores)) {
+		t.Logf("%-14s %v", kind, scores[kind])
 	}
 	return scores
 }
@@ -187,8 +214,8 @@ func (s *score) add(index int, sure bool, took time.Duration) {
 func (s *score) percent(count int) float64 { return 100 * float64(count) / float64(len(s.times)) }
 
 func (s *score) String() string {
-	return fmt.Sprintf("%5d clicks, first %5.1f%%, in three %5.1f%%, sure %5.1f%%, sure but wrong %.1f%%, %s",
-		len(s.times), s.percent(s.first), s.percent(s.firstThree), s.percent(s.sure), s.percent(s.sureButWrong), quantiles(s.times))
+	return fmt.Sprintf("%5d clicks, first %5.1f%%, in three %5.1f%%, sure %5.1f%% (%d), sure but wrong %d, %s",
+		len(s.times), s.percent(s.first), s.percent(s.firstThree), s.percent(s.sure), s.sure, s.sureButWrong, quantiles(s.times))
 }
 
 func quantiles(times []time.Duration) string {
