@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 )
@@ -65,15 +66,20 @@ type Token struct {
 
 // Log appends JSON Lines to a file. It opens that for each line, so the file can be renamed away at any time. It is safe for concurrent use.
 type Log struct {
-	path string
-	mu   sync.Mutex
+	// FreeBytes says how much of the disk is free. A test may replace it before the log is used.
+	FreeBytes func() (int64, error)
+
+	path   string
+	mu     sync.Mutex
+	shares shares
 	// torn says that a write stopped in the middle of a line.
 	torn bool
 }
 
 // Open creates the file if need be, and fails if it can't be written.
 func Open(path string) (*Log, error) {
-	log := &Log{path: path}
+	log := &Log{path: path, shares: newShares()}
+	log.FreeBytes = func() (int64, error) { return freeBytes(filepath.Dir(path)) }
 	file, err := log.open()
 	if err != nil {
 		return nil, err
@@ -104,6 +110,10 @@ func (l *Log) Write(entry *Entry) error {
 	written, err := file.Write(line)
 	if written > 0 {
 		l.torn = line[written-1] != '\n'
+	}
+	l.shares.follow(l.path)
+	if !entry.Admin {
+		l.shares.add(Caller{entry.User, entry.Address}, written)
 	}
 	return cmp.Or(err, file.Close())
 }

@@ -65,6 +65,12 @@ func (s *Server) admit(c *call, route route) error {
 		_, token, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 		return s.auth.Advise(err, token)
 	}
+	// Strangers mustn't keep users from signing in, so that is checked once it is known whose it is.
+	if route.who != open && route.who != visitors {
+		if err := c.checkAuditShare(); err != nil {
+			return err
+		}
+	}
 	if route.who >= adminReader && c.who.Role != auth.Admin {
 		// The check that follows asks the catalog.
 		if err := s.takeBriefTurn(c, route); err != nil {

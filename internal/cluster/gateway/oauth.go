@@ -103,6 +103,9 @@ func (s *Server) redeemCode(c *call) error {
 		return err
 	}
 	c.who = grant.Giver(c.who.Address)
+	if err := c.checkAuditShare(); err != nil {
+		return err
+	}
 	works, err := s.auth.Works(c.r.Context(), c.who.Token)
 	if !works {
 		return cmp.Or(err, code.Refusal)

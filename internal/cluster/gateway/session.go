@@ -87,6 +87,9 @@ func (s *Server) signIn(c *call) error {
 		return state.ErrPushOnly()
 	}
 	c.become(session.Who) // The writes fail if the token ends meanwhile.
+	if err := c.checkAuditShare(); err != nil {
+		return err
+	}
 	if err := s.endSession(c); err != nil {
 		return err
 	}

@@ -1,0 +1,31 @@
+package audit
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnyNumberOfAddressesLeaveRoomForUsers(t *testing.T) {
+	const disk = 1 << 20
+	log, err := Open(filepath.Join(t.TempDir(), "audit"))
+	require.NoError(t, err)
+	size := func() int64 {
+		file, err := os.Stat(log.path)
+		require.NoError(t, err)
+		return file.Size()
+	}
+	log.FreeBytes = func() (int64, error) { return disk - size(), nil }
+	for i := range 1000 {
+		who := Caller{Address: fmt.Sprint(i)}
+		if log.SharesTaken(who) < 1 {
+			require.NoError(t, log.Write(&Entry{Address: who.Address, Detail: Detail{Query: strings.Repeat("q", 4000)}}))
+		}
+	}
+	require.InEpsilon(t, disk/2, size(), 0.02)
+	require.Zero(t, log.SharesTaken(Caller{User: "ann", Address: "1"}))
+}
