@@ -125,13 +125,21 @@ func (t *Topology) Briefing(name string, feeders []string) *wire.Briefing {
 
 // feedersOf orders the feeders for one replica of a shard. Twins begin half of the list apart, so that
 // a paused gateway holds back only one of them.
+//
+// Each feeder that is silent costs a wait, so the order must soon leave a lost zone. A zone's addresses
+// are usually one run of the list, or else take turns with the other zones'. Taking the list's two halves in turn leaves either kind.
 func (t *Topology) feedersOf(shard uint32, replicaIndex int, feeders []string) []string {
 	if len(feeders) == 0 {
 		return nil
 	}
 	shardRange := t.replicas.Span().Index(shard) * len(feeders) / t.replicas.Len()
 	first := (shardRange + replicaIndex%2*(len(feeders)/2)) % len(feeders)
-	return slices.Concat(feeders[first:], feeders[:first])
+	half := (len(feeders) + 1) / 2
+	order := make([]string, len(feeders))
+	for i := range order {
+		order[i] = feeders[(first+i/2+i%2*half)%len(feeders)]
+	}
+	return order
 }
 
 func (t *Topology) assignment(name string) *wire.Assignment {
