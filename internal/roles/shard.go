@@ -20,7 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// spareThreads read the network and begin searches while long work has all of a process's cores, or waits for the disk.
+// spareThreads read the network and begin searches while long work has all of a process's cores.
 const spareThreads = 2
 
 const mostCores = 1024
@@ -51,7 +51,6 @@ func shardCommand() *cobra.Command {
 			config.Self.Zone, config.Self.Weight, config.Self.Cores = place.zone, float32(place.weight), float32(config.Cores)
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
-				disk.SpareThreads(spareThreads)
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog = catalogclient.New(p.Pool, catalogs)

@@ -70,7 +70,7 @@ func (osFS) Open(name string) (ReadFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return local(file), nil
+	return FromVFS(file), nil
 }
 
 func (osFS) Remove(name string) error          { return os.Remove(name) }

@@ -2,12 +2,6 @@
 
 package disk
 
-import (
-	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "os"
 
 func flushing(file *os.File) WriteFile { return file }
-
-func local(file vfs.File) ReadFile { return FromVFS(file) }
