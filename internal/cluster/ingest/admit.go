@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -176,7 +177,10 @@ func (p *push) nextChunk(ctx context.Context, finishParsing func() error) (*chun
 	arrived := make(chan struct{})
 	go func() {
 		defer close(arrived)
-		c, unread = p.lines.next()
+		unread = panics.Catch(func() (err error) {
+			c, err = p.lines.next()
+			return err
+		})
 	}()
 	select {
 	case <-arrived:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/panics"
 )
 
 const (
@@ -148,7 +150,7 @@ func (g *grouper) write() {
 	go func() {
 		began := time.Now()
 		// No member's context applies, since one that leaves must not fail the others. store has its own timeout.
-		next.err = g.store(context.Background(), next.parts)
+		next.err = panics.Catch(func() error { return g.store(context.Background(), next.parts) })
 		close(next.stored)
 		g.mu.Lock()
 		defer g.mu.Unlock()

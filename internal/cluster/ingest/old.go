@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
 )
@@ -92,7 +93,7 @@ func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
 	for i := 1; i < len(files); i++ {
-		probes.Go(func() error { return o.probe(ctx, &files[i]) })
+		probes.Go(panics.Catching(func() error { return o.probe(ctx, &files[i]) }))
 	}
 	return probes.Wait()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -168,7 +169,7 @@ func (o *output) upload() error {
 	}
 	o.uploads.Go(func() error {
 		defer giveBack()
-		err := o.in.store(o.ctx, []*part{sealed}, o.large)
+		err := panics.Catch(func() error { return o.in.store(o.ctx, []*part{sealed}, o.large) })
 		if err != nil {
 			o.cancel(err)
 		}
@@ -234,10 +235,10 @@ func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) erro
 	}
 	writes, writing := errgroup.WithContext(ctx)
 	for _, alike := range bundles {
-		writes.Go(func() error { return in.storeBundle(writing, cluster, begun, alike, isLarge) })
+		writes.Go(panics.Catching(func() error { return in.storeBundle(writing, cluster, begun, alike, isLarge) }))
 	}
 	if len(runs) > 0 {
-		writes.Go(func() error { return in.storeRuns(writing, cluster, begun, runs) })
+		writes.Go(panics.Catching(func() error { return in.storeRuns(writing, cluster, begun, runs) }))
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("the object store didn't take the push: %w", err)

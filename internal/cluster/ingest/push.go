@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -337,11 +338,16 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	go func() {
 		defer close(work.done)
 		p.turn.keep()
-		p.in.budget.cores.use(p.out.large, func() { work.files, work.err = c.parse() })
+		p.in.budget.cores.use(p.out.large, func() {
+			work.err = panics.Catch(func() (err error) {
+				work.files, err = c.parse()
+				return err
+			})
+		})
 		c.release()
 		p.turn.end()
 		if work.err == nil {
-			work.err = p.old.markUnchanged(ctx, work.files)
+			work.err = panics.Catch(func() error { return p.old.markUnchanged(ctx, work.files) })
 		}
 	}()
 	return work

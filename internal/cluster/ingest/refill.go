@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -97,7 +98,8 @@ func (in *Ingester) refill(ctx context.Context, name string, kept *keptBundles) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer body.Close()
-	writing.Go(func() { into.CloseWithError(r.writePush(ctx, into, header)) })
+	write := panics.Catching(func() error { return r.writePush(ctx, into, header) })
+	writing.Go(func() { into.CloseWithError(write()) })
 	_, _, err = in.land(ctx, Sender{refills: true}, body, "")
 	return err
 }
