@@ -84,7 +84,7 @@ func (r *recovering) run(ctx context.Context) error {
 	if err := r.settle(r.cmd.Flags()); err != nil {
 		return err
 	}
-	config := recovery.Config{Cluster: r.cluster, Work: filepath.Join(r.data, "recovering"), FromBackup: r.from.location != ""}
+	config := recovery.Config{Cluster: r.cluster, Work: filepath.Join(r.data, "recovering")}
 	config.Disks, err = r.findDisks()
 	if err != nil {
 		return err

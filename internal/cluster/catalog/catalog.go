@@ -9,7 +9,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -206,9 +205,6 @@ func (s *Server) runReplica(running context.Context) error {
 		return err
 	}
 	defer st.Close()
-	if err := s.config.checkShape(st.Meta().Cluster); err != nil {
-		return err
-	}
 	if err := s.checkRollbackStands(running, st.Meta()); err != nil {
 		return err
 	}
@@ -224,14 +220,14 @@ func (s *Server) runReplica(running context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
-	if r.awaitAdmission() {
+	if r.awaitAdmission() && r.hasShape() {
 		for _, loop := range []func(){r.lead, r.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {
-		if r.sync(ctx) != nil || !state.IsCurrent(st.Meta()) {
+		if r.sync(ctx) != nil || !state.IsCurrent(st.Meta()) || !r.hasShape() {
 			continue
 		}
 		if s.live.Swap(r) == nil {
@@ -245,6 +241,16 @@ func (s *Server) runReplica(running context.Context) error {
 		r.leave()
 	}
 	return context.Cause(ctx)
+}
+
+// hasShape stops the replica, and reports false, if its flags disagree with the cluster. It must have caught up, since
+// an older state may be from before a resize.
+func (r *replica) hasShape() bool {
+	err := r.checkShape(r.state.Meta().Cluster)
+	if err != nil {
+		r.fail(err)
+	}
+	return err == nil
 }
 
 func (s *Server) checkDelay() time.Duration {
@@ -268,7 +274,7 @@ func (r *replica) apply(entry log.Entry) error {
 	began := time.Now()
 	results, err := r.state.Apply(entry, r.barrier.date)
 	if err == nil {
-		err = cmp.Or(checkNotRolledBack(r.state.Meta()), r.checkShape(r.state.Meta().Cluster))
+		err = checkNotRolledBack(r.state.Meta())
 	}
 	if err != nil {
 		r.fail(err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -53,7 +54,7 @@ func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
 // store can still be used, and what is asked of this one depends on whether a better one can exist:
 //
 //   - A store whose stamps don't show it to be the original may be a copy, and a copy may lack any object at all.
-//     It passes only if a full listing shows everything that the cluster holds. That is how a store is moved.
+//     It passes only if it gives a good copy of everything that the cluster holds. That is how a store is moved.
 //   - What the original lacks is lost, and the repair needs a cluster that runs. But a snapshot of its disk has its
 //     stamps too. So it is refused only if its archive ends early, and it lacks a later push or minutes of the archive.
 func (r *replica) checkNotLeftBehind(untimed context.Context, own archive.Listing, term uint64) error {
@@ -79,7 +80,7 @@ func (r *replica) checkNotLeftBehind(untimed context.Context, own archive.Listin
 	}
 	verdict := errLeftBehind
 	if !original {
-		verdict = r.checkWhole(untimed, own) // A listing takes as long as the store is large.
+		verdict = r.checkWhole(untimed, own) // It takes as long as the store is large.
 	}
 	if r.termStart.Load() != term {
 		return errNotLeader
@@ -132,18 +133,23 @@ func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, 
 	return false, ctx.Err()
 }
 
-// checkWhole lists the store, and returns errLeftBehind if it lacks anything that the cluster holds.
+// checkWhole lists and then reads the store, and returns errLeftBehind if it lacks a good copy of anything that the cluster holds.
 func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
-	slog.Info("the object store may be a copy, so pushes wait until a listing has shown it to be whole")
+	slog.Info("the object store may be a copy, so pushes wait until all of it has been read")
 	inventory, err := objstore.TakeInventory(ctx, r.Store)
 	if err != nil {
 		return err
 	}
 	return r.read(func(v *state.View) error {
-		if lack := v.LackOf(inventory, own); lack.Count > 0 {
+		lack := v.LackOf(inventory, own)
+		// The logs of early releases name no marker, so this is how their own store is judged too. A bad byte there must get its repair.
+		if lack.Count == 0 && v.Meta().StoreMarker != nil {
+			lack, err = recovery.ReadCopy(ctx, v, r.Store, own)
+		}
+		if lack.Count > 0 {
 			return fmt.Errorf("%w. It lacks %v", errLeftBehind, lack)
 		}
-		return nil
+		return err
 	})
 }
 

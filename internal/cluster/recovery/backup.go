@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -99,12 +100,18 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err := c.spoilt.load(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.loadVouched(ctx, earlier); err != nil {
+		return nil, err
+	}
 	for wasOvertaken := false; ; {
 		h, proved, err := c.foldCurrent(ctx)
 		if err != nil {
 			return nil, err
 		}
 		err = c.finish(ctx, h, earlier)
+		if errors.Is(err, errNotGivenBack) { // A run with a later state may have pruned it.
+			err = cmp.Or(c.checkNotOvertaken(ctx, h), err)
+		}
 		h.close()
 		switch {
 		case errors.Is(err, ErrOvertaken) && !wasOvertaken: // Only once, as it might never get ahead of the others.
@@ -129,6 +136,10 @@ func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.
 	marks, err := archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
+	}
+	// A restore may have been cut short after its seed. A cluster that has run from that would have added entries.
+	if c.Restore && slices.ContainsFunc(marks, func(o archive.Object) bool { return o.Kind == archive.Backup }) {
+		marks = marks.Where(func(o archive.Object) bool { return o.Kind != archive.Seed || o.Cluster != cluster })
 	}
 	for _, o := range marks {
 		if o.Kind != archive.Backup || o.Cluster != cluster || o.Writer != c.writer() {
@@ -173,18 +184,21 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if meta.Epoch == earlier.Newest().Last && !c.Verify && c.targetHasCatalog(ctx, earlier) {
 		return c.trimNotes(ctx, h)
 	}
-	uploaded, err := h.checkpoint(ctx, c.To, parent)
+	uploaded, err := h.checkpoint(ctx, readingBack{c.To}, parent)
 	if err != nil {
 		return err
 	}
 	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it, and no bytes.
-	spare, err := h.checkpoint(ctx, checkpoint.Inverting(c.To), c.earlierSpare(ctx, earlier))
+	spare, err := h.checkpoint(ctx, checkpoint.Inverting(readingBack{c.To}), c.earlierSpare(ctx, earlier))
 	if err != nil {
 		return err
 	}
 	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
 	mark.Leader = state.RecordedLeader(meta)
 	if err := c.checkNotOvertaken(ctx, h); err != nil {
+		return err
+	}
+	if err := c.dropSeeds(ctx); err != nil {
 		return err
 	}
 	if err := archive.WriteTwice(ctx, c.To, archive.Backup, c.writer(), mark); err != nil {
@@ -194,6 +208,23 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	return c.trimNotes(ctx, h)
+}
+
+// dropSeeds removes those that an earlier run of a restore has left, since their state's objects are about to be pruned.
+func (c *copier) dropSeeds(ctx context.Context) error {
+	if !c.Restore {
+		return nil
+	}
+	listing, err := archive.List(ctx, c.To)
+	if err != nil {
+		return err
+	}
+	for _, seed := range listing.Where(func(o archive.Object) bool { return o.Kind == archive.Seed }) {
+		if err := c.To.Delete(ctx, seed.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ErrOvertaken means that another run has stored a later state meanwhile, and so may have pruned what this one's needs.

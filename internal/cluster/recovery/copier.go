@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -56,6 +57,8 @@ type copier struct {
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
+	// vouched holds what the last complete run needed, and checked what this one has read in the target: see vouched.go.
+	vouched, checked nameSet
 	// lacked holds what the source has lacked for any state so far.
 	lacked map[string]error
 	// lackedFiles holds the ids of the checkpoints' files among that.
@@ -91,7 +94,9 @@ func (c *copier) result() *BackupResult {
 func (c *copier) targetHas(name string) bool { return c.listed.Has(name) && !c.cutShort[name] }
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
-func (c *copier) trusts(name string) bool { return !c.verifying && !c.spoilt.has(name) }
+func (c *copier) trusts(name string) bool {
+	return !c.verifying && !c.spoilt.has(name) && (c.vouched.has(name) || c.checked.has(name))
+}
 
 // copyAll makes passes until a fresh listing of the target shows all that h needs. It
 // returns the catalog's own newest checkpoint if the target now has that whole.
@@ -275,20 +280,31 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 		}
 	}
 	pending := pendingRuns(v)
-	page := v.HeldObjects("", heldPage)
-	for len(page) > 0 && ctx.Err() == nil {
-		for _, name := range page {
-			if c.targetHas(name) && c.trusts(name) {
-				continue
-			}
-			if check := checkerOf(v, name, pending); check != nil {
-				copies.Go(func() error { return c.note(ctx, name, c.copyObject(ctx, name, check)) })
-			}
+	for name := range heldObjects(ctx, v) {
+		if c.targetHas(name) && c.trusts(name) {
+			continue
 		}
-		page = v.HeldObjects(page[len(page)-1], heldPage)
+		if check := checkerOf(v, name, pending); check != nil {
+			copies.Go(func() error { return c.note(ctx, name, c.copyObject(ctx, name, check)) })
+		}
 	}
 	err = copies.Wait()
 	return own, err
+}
+
+// heldObjects yields all that a state holds, until ctx ends.
+func heldObjects(ctx context.Context, v *state.View) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		page := v.HeldObjects("", heldPage)
+		for len(page) > 0 && ctx.Err() == nil {
+			for _, name := range page {
+				if !yield(name) {
+					return
+				}
+			}
+			page = v.HeldObjects(page[len(page)-1], heldPage)
+		}
+	}
 }
 
 // copyKeptFiles copies the segments that may yet heal a repository, as far as the source gives them. Some are known to be lost.
@@ -379,13 +395,22 @@ func checkerOf(v *state.View, name string, pending treeRuns) func([]byte) error 
 	return func(data []byte) error { return checkRuns(runs, data) }
 }
 
+func checkObject(ctx context.Context, store objstore.Store, name string, check func([]byte) error) error {
+	data, err := objstore.Read(ctx, store, name, 0, -1)
+	if err != nil {
+		return err
+	}
+	return check(data)
+}
+
+func checkFile(ctx context.Context, store objstore.Store, file *wire.CheckpointFile) error {
+	return checkpoint.EachPart(ctx, store, file, func(int, []byte) error { return nil })
+}
+
 // copyObject replaces a damaged copy in the target only with a good one, as parts of it may be the last that are good.
 func (c *copier) copyObject(ctx context.Context, name string, check func([]byte) error) error {
 	if c.targetHas(name) {
-		data, err := objstore.Read(ctx, c.To, name, 0, -1)
-		if err == nil {
-			err = check(data)
-		}
+		err := checkObject(ctx, c.To, name, check)
 		if !c.noteSpoilt(name, err) {
 			return err
 		}
@@ -412,6 +437,7 @@ func (c *copier) copyObject(ctx context.Context, name string, check func([]byte)
 func (c *copier) noteSpoilt(name string, outcome error) bool {
 	if outcome == nil {
 		c.spoilt.remove(name)
+		c.checked.add(name)
 	}
 	if !unusable(outcome) && !errors.Is(outcome, objstore.ErrUnread) {
 		return false
@@ -425,6 +451,7 @@ func (c *copier) noteSpoilt(name string, outcome error) bool {
 func (c *copier) noteCopied(name string, objects int, bytes int64) {
 	c.copied.Add(int64(objects))
 	c.copiedBytes.Add(bytes)
+	c.checked.add(name)
 	if c.spoilt.remove(name) && c.targetHas(name) {
 		c.replaced.Add(1)
 	}
@@ -440,7 +467,12 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 
 // putPart stores an object of what is copied. A write that fails may leave a name that is listed and can't be read, so the next run must check it.
 func (c *copier) putPart(ctx context.Context, what, name string, data []byte) error {
-	err := c.To.PutAs(ctx, name, data)
+	if c.vouched.has(what) {
+		if err := c.spoilt.noteAhead(ctx, what); err != nil {
+			return err
+		}
+	}
+	err := readingBack{c.To}.PutAs(ctx, name, data)
 	if err != nil {
 		c.spoilt.add(what)
 	}
@@ -504,20 +536,17 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 
 // copyFile relies on EachPart: a file whose last part is in the target was checked whole.
 func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {
-	check := func(store objstore.Store) error {
-		return checkpoint.EachPart(ctx, store, file, func(int, []byte) error { return nil })
-	}
 	if c.targetHasAll(file) {
 		if c.trusts(file.ID()) {
 			return nil
 		}
-		if err := check(c.To); !c.noteSpoilt(file.ID(), err) {
+		if err := checkFile(ctx, c.To, file); !c.noteSpoilt(file.ID(), err) {
 			return err
 		}
 	}
 	// A part is unchecked as it is copied, and must not replace one that is good.
 	if slices.ContainsFunc(file.Parts, c.targetHas) {
-		if err := check(c.From); err != nil {
+		if err := checkFile(ctx, c.From, file); err != nil {
 			return err
 		}
 	}

@@ -172,7 +172,7 @@ func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
 // ErrNoDisk means that no catalog's disk was there to say what a store should have.
 var ErrNoDisk = errors.New("no catalog's disk was found")
 
-// CompareWithDisks lists a store, which needn't exist, and returns what it lacks of all that the newest of these catalogs holds.
+// CompareWithDisks lists a store, which needn't exist, and reads it if that shows no lack. It returns what the store lacks of all that the newest of these catalogs holds.
 // It also returns the epoch of that catalog.
 func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string) (lack state.Lack, epoch uint64, err error) {
 	disks, err := readDisks(paths)
@@ -188,12 +188,16 @@ func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string)
 	if err != nil {
 		return lack, 0, err
 	}
-	err = st.Read(func(v *state.View) error {
-		lack = v.LackOf(inventory, listing.Of(v.Meta().Cluster.Id).Where(v.Owns))
+	err = st.Read(func(v *state.View) (err error) {
+		own := listing.Of(v.Meta().Cluster.Id).Where(v.Owns)
+		lack = v.LackOf(inventory, own)
 		if marker := v.Meta().StoreMarker; marker != nil && !slices.ContainsFunc(marker.Copies, inventory.Has) {
 			lack.Add("the cluster's marker")
 		}
-		return nil
+		if lack.Count == 0 {
+			lack, err = ReadCopy(ctx, v, store, own)
+		}
+		return err
 	})
 	return lack, disks[0].meta.Epoch, errors.Join(err, st.Close())
 }

@@ -64,8 +64,11 @@ func Move(ctx context.Context, config MoveConfig) (*wire.Cluster, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := copyReceipt(ctx, config.From, config.To, id); err != nil {
+			return nil, err
+		}
 	}
-	plan, err := Prepare(ctx, Config{Store: store, Cluster: id, Work: config.Work, FromBackup: true})
+	plan, err := Prepare(ctx, Config{Store: store, Cluster: id, Work: config.Work, OnOtherMachines: true})
 	if err != nil {
 		return nil, err
 	}
@@ -92,4 +95,13 @@ func findMoved(ctx context.Context, store objstore.Store, id string, stopped []l
 	}
 	tail, err := archive.ReadNewest(ctx, store, listing)
 	return tail.GetCluster(), err
+}
+
+// copyReceipt lets the moved cluster tell how old its last backup is. Scheduled backups fail from the move on, until they are given the new store.
+func copyReceipt(ctx context.Context, from, to objstore.Store, cluster string) error {
+	receipts, err := archive.ListReceipts(ctx, from, cluster)
+	if err != nil || len(receipts) == 0 {
+		return err
+	}
+	return archive.WriteReceipt(ctx, to, cluster, receipts[len(receipts)-1].AsOf)
 }

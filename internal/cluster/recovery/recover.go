@@ -34,8 +34,8 @@ type Config struct {
 	Cluster string
 	// Work is a folder with room for two copies of the catalog.
 	Work string
-	// FromBackup says that the store was just filled from a backup, so the cluster may run on other machines than before.
-	FromBackup bool
+	// OnOtherMachines has all shards placed anew. They always are in a store that was filled from a backup.
+	OnOtherMachines bool
 }
 
 // Recovery is a plan to recover a cluster. It changes nothing until Commit.
@@ -47,7 +47,7 @@ type Recovery struct {
 	Loss string
 
 	store      objstore.Store
-	fromBackup bool
+	placesAnew bool
 	// listing is the whole archive, as it was at listed.
 	listing archive.Listing
 	listed  time.Time
@@ -66,7 +66,7 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Recovery{store: config.Store, fromBackup: config.FromBackup, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
+	r := &Recovery{store: config.Store, placesAnew: config.OnOtherMachines, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
 	disks, err := readDisks(config.Disks)
 	if err != nil {
 		return nil, err
@@ -94,6 +94,7 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	}
 	if s.listing.Newest().Kind == archive.Backup {
 		usable = nil // One that is further on names objects that the backup lacks.
+		r.placesAnew = true
 	}
 	r.history, err = s.longest(ctx, usable)
 	if err != nil {
@@ -202,7 +203,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	name := "recovery#" + rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.fromBackup, EndsTokens: !r.lossless}
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.placesAnew, EndsTokens: !r.lossless}
 	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ type spoilt struct {
 
 	mu    sync.Mutex
 	names map[string]bool
-	// notes names the earlier runs' notes. changed says that they lack some of names.
+	// notes names the earlier runs' notes. changed says that they lack some of names, or that there are more notes.
 	notes   []string
 	changed bool
 }
@@ -63,11 +63,26 @@ func (s *spoilt) load(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *spoilt) save(ctx context.Context) (err error) {
-	if !s.changed || len(s.names) == 0 {
+// noteAhead has the next run read an object that this one is about to write, in case this one is killed.
+func (s *spoilt) noteAhead(ctx context.Context, name string) error {
+	s.mu.Lock()
+	s.changed = true
+	s.mu.Unlock()
+	return s.write(ctx, []string{name})
+}
+
+func (s *spoilt) write(ctx context.Context, names []string) error {
+	if len(names) == 0 {
 		return nil
 	}
-	if err := archive.WriteSuspects(ctx, s.target, s.cluster, archive.Suspects{Objects: slices.Sorted(maps.Keys(s.names))}); err != nil {
+	return archive.WriteSuspects(ctx, s.target, s.cluster, archive.Suspects{Objects: names})
+}
+
+func (s *spoilt) save(ctx context.Context) (err error) {
+	if !s.changed {
+		return nil
+	}
+	if err := s.write(ctx, slices.Sorted(maps.Keys(s.names))); err != nil {
 		return err
 	}
 	s.changed = false
