@@ -129,6 +129,9 @@ func (f *storeFlags) shellWords() string {
 	if f.region != "" && !f.isFolder() {
 		words = append(words, "--s3-region", terminal.ShellWord(f.region))
 	}
+	if f.role && !f.isFolder() {
+		words = append(words, "--s3-role")
+	}
 	return strings.Join(words, " ")
 }
 

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
@@ -42,6 +44,10 @@ type settings struct {
 
 	// resumed says that the folder had settings before this run.
 	resumed bool
+	// shardsResized and replicasResized say that `spur resize` has set that number, so that its flag has no effect.
+	shardsResized, replicasResized bool
+	// overruled describes the flags of this run that have no effect for that reason.
+	overruled []string
 }
 
 func (s *settings) add(flags *pflag.FlagSet) {
@@ -92,10 +98,25 @@ func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
 		return s.validate()
 	}
 	s.resumed = true
+	if slices.ContainsFunc([]string{"shards", "replicas", "nodes"}, flags.Changed) {
+		last.followResizes(dir)
+	}
 	if err := s.inherit(last, flags); err != nil {
 		return fmt.Errorf("%s holds a cluster with %w; leave that flag out, or give another --data", dir, err)
 	}
 	return s.validate()
+}
+
+// followResizes takes the shape from the catalogs' disks, since `spur resize` changes only the log.
+func (s *settings) followResizes(dir string) {
+	// If no disk can be read, the shape stays as it was last saved. The catalogs mend their disks, or say why they can't.
+	disks, _ := (&clusterStore{data: dir}).findDisks()
+	cluster, _ := recovery.ClusterOn(disks)
+	if cluster == nil {
+		return
+	}
+	s.Shards, s.shardsResized = int(cluster.Target()), cluster.Growth != nil
+	s.Replicas, s.replicasResized = int(cluster.Replicas), cluster.Resized
 }
 
 // ownStore is the store of a `spur up` that was given none.
@@ -114,6 +135,12 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
 	inherit(flags, "s3-region", &s.S3Region, last.S3Region)
 	inherit(flags, "s3-role", &s.S3Role, last.S3Role)
+	if last.shardsResized {
+		s.overrule("shards", &s.Shards, last.Shards)
+	}
+	if last.replicasResized {
+		s.overrule("replicas", &s.Replicas, last.Replicas)
+	}
 	switch {
 	case s.Shards != last.Shards:
 		return fmt.Errorf("--shards %d at first, which only `spur resize` changes", last.Shards)
@@ -131,6 +158,14 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 		s.FewestNodes = fewest
 	}
 	return nil
+}
+
+// overrule gives a flag the number that a resize has set.
+func (s *settings) overrule(name string, value *int, resized int) {
+	if *value != resized {
+		s.overruled = append(s.overruled, fmt.Sprintf("--%s %d has no effect, since `spur resize` has set %d", name, *value, resized))
+	}
+	*value = resized
 }
 
 func inherit[T any](flags *pflag.FlagSet, name string, value *T, last T) {

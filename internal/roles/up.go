@@ -157,6 +157,9 @@ func (u *up) settleFlags() (err error) {
 	if err := u.settle(u.data, u.cmd.Flags()); err != nil {
 		return err
 	}
+	for _, warning := range u.overruled {
+		u.log.Warn(warning)
+	}
 	u.store.location, u.store.endpoints, u.store.region, u.store.role = u.Store, u.S3Endpoints, u.S3Region, u.S3Role
 	if u.Store == "" {
 		u.store.location = ownStore(u.data)

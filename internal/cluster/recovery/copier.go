@@ -54,6 +54,8 @@ type copier struct {
 	listed objstore.Inventory
 	// cutShort holds those of them that count as absent all the same. Only lackIn looks for any.
 	cutShort map[string]bool
+	// onlyLists is set by lackIn, which vouches for nothing, and so reads no copy.
+	onlyLists bool
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
@@ -95,6 +97,9 @@ func (c *copier) targetHas(name string) bool { return c.listed.Has(name) && !c.c
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
 func (c *copier) trusts(name string) bool {
+	if c.onlyLists {
+		return true
+	}
 	return !c.verifying && !c.spoilt.has(name) && (c.vouched.has(name) || c.checked.has(name))
 }
 
@@ -145,6 +150,7 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 // That is what a restore into it would have to fetch, so it makes a pass from a source that has nothing.
 func (h *history) lackIn(ctx context.Context, store objstore.Store) (lack state.Lack, err error) {
 	c := newCopier(BackupConfig{From: emptySource{}, To: store, Restore: true}, h.Meta().Cluster.Id)
+	c.onlyLists = true
 	c.lacking, c.cutShort = map[string]error{}, map[string]bool{}
 	c.listed, err = objstore.TakeInventory(ctx, store)
 	if err != nil {

@@ -201,3 +201,12 @@ func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string)
 	})
 	return lack, disks[0].meta.Epoch, errors.Join(err, st.Close())
 }
+
+// ClusterOn returns the cluster as the newest of these catalogs' disks has it, or nil if none is whole.
+func ClusterOn(paths []string) (*wire.Cluster, error) {
+	disks, err := readDisks(paths)
+	if len(disks) == 0 {
+		return nil, err
+	}
+	return disks[0].meta.Cluster, nil
+}

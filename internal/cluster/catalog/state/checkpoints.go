@@ -82,6 +82,9 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	if c.Salvaged {
 		t.meta.LastLoss = t.meta.Epoch
 	}
+	if c.Salvaged && t.HasFormat(6) {
+		t.keepBundlesOf(c.GetShard())
+	}
 	t.put(checkpointKey(c.Shard), kept)
 	t.changeRenewal(c.Shard, func(row *wire.Renewal) { row.Lost = false })
 	if c.Shard != nil {

@@ -32,6 +32,54 @@ func (t *txn) keepLost(push *wire.LostPush) {
 	}
 }
 
+// noRepo stands for the repositories of a kept bundle whose pushes' rows don't name them.
+const noRepo = 0
+
+// keepBundlesOf keeps every bundle that has a slice for a shard which was just salvaged, if any repository is damaged. The shard
+// doesn't read them all again: a lost manifest takes with it the list of the pushes that were pending.
+func (t *txn) keepBundlesOf(shard uint32) {
+	if t.damage.current.IsEmpty() {
+		return
+	}
+	all := &wire.LostPush{Repo: noRepo}
+	for push := range t.pushesWithBundles() {
+		touched, err := push.ShardsIn(t.meta.Cluster.Live())
+		if err != nil {
+			t.check(err)
+			return
+		}
+		if !touched.Contains(shard) {
+			continue
+		}
+		for _, ref := range push.Bundles {
+			all.Bundles = append(all.Bundles, ref.Object)
+		}
+	}
+	t.keepLost(all)
+}
+
+// pushesWithBundles yields each push whose bundles are held for shards. Of a settled one it knows only those and its shards.
+func (v *View) pushesWithBundles() iter.Seq[*wire.Push] {
+	return func(yield func(*wire.Push) bool) {
+		for _, queue := range v.Pending() {
+			for _, row := range queue {
+				if !yield(row.Push) {
+					return
+				}
+			}
+		}
+		for _, table := range []byte{tableSettled, tableFiled} {
+			for _, row := range v.under(in(table)) {
+				push := &wire.Push{}
+				v.decode(row, push)
+				if !yield(push) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // releaseKeptLater is called when the log floor has passed the end of a repository's damage. The snapshot horizon has too, so
 // each push that named content of a kept bundle is published by now. Its own loss shows only when a shard applies it, so the floor must pass it.
 func (t *txn) releaseKeptLater() {
