@@ -26,6 +26,7 @@ func (c *cluster) flipBit(object string) {
 // requireRefusesCopy stops the cluster, and shows that a copy passes until spoil has changed it.
 func requireRefusesCopy(t *testing.T, c *cluster, spoil func()) {
 	t.Helper()
+	c.pushBundle("o/first")
 	time.Sleep(5 * archiveEvery)
 	only, original := c.members[0], c.store
 	require.NoError(t, only.stop())
@@ -53,7 +54,6 @@ func TestACopyWithABadBitIsRefusedAndTheOriginalStillServes(t *testing.T) {
 
 func TestACopyWhoseLogIsEmptyIsRefusedAndTheOriginalStillServes(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		c.pushBundle("o/a")
 		requireRefusesCopy(t, c, func() {
 			listing, err := archive.List(t.Context(), c.store)
 			require.NoError(t, err)
@@ -153,9 +153,7 @@ func TestAMoveKeepsTheTimeOfTheLastBackup(t *testing.T) {
 		require.NoError(t, c.members[0].stop())
 
 		moved := memstore.New()
-		retire := func() error { return nil }
-		_, err := recovery.Move(t.Context(), recovery.MoveConfig{From: c.store, To: moved, Work: t.TempDir(), StoppedLog: c.entries(), Retire: retire})
-		require.NoError(t, err)
+		c.moveTo(moved)
 		receipts, err := archive.ListReceipts(t.Context(), moved, id)
 		require.NoError(t, err)
 		require.Len(t, receipts, 1)
@@ -177,5 +175,26 @@ func TestACatalogWithAnEmptyDiskTakesTheShapeThatAResizeHasSet(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.NotNil(t, only.server.Load().live.Load())
 		require.NoError(t, only.stop())
+	})
+}
+
+func (c *cluster) moveTo(store objstore.Store) {
+	retire := func() error { return nil }
+	_, err := recovery.Move(c.t.Context(), recovery.MoveConfig{From: c.store, To: store, Work: c.t.TempDir(), StoppedLog: c.entries(), Retire: retire})
+	require.NoError(c.t, err)
+}
+
+func TestAMoveReplacesWhatHasGoneBadInAnEarlierBackup(t *testing.T) {
+	eachKindOfObject(t, func(t *testing.T, c *cluster, object string) {
+		backup := memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		backup.Plant(object, nil)
+		require.NoError(t, c.members[0].stop())
+
+		c.moveTo(backup)
+		copied, err := backup.Get(t.Context(), object, 0, -1)
+		require.NoError(t, err)
+		require.NotEmpty(t, copied)
 	})
 }

@@ -11,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -36,7 +39,14 @@ func acceptOf(name, bundle string, tree ...*wire.Run) *wire.Command {
 }
 
 func (c *cluster) pushInto(store *memstore.Store, name string) error {
-	return c.submitFrom(store, acceptOf(name, c.upload(store, "bundle")))
+	builder := bundle.NewBuilder(sharding.Even(1))
+	builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
+	data, ref := builder.Encode()
+	object, err := store.Put(c.t.Context(), c.begin(admin, 0).Cluster.Id, "bundle", c.head(), data)
+	require.NoError(c.t, err)
+	push := acceptOf(name, object)
+	push.GetAccept().Bundles[0].Salt = ref.Salt
+	return c.submitFrom(store, push)
 }
 
 func TestTheLogNamesNoObjectThatOnlyACopyOfTheStoreHas(t *testing.T) {

@@ -57,7 +57,8 @@ func Move(ctx context.Context, config MoveConfig) (*wire.Cluster, error) {
 		return nil, ErrNotCurrent
 	}
 	if config.To != nil {
-		_, err := Backup(ctx, BackupConfig{From: config.From, To: config.To, Cluster: id, Work: config.Work, StoppedLog: config.StoppedLog})
+		// The original is about to be given up, and what an earlier backup copied may have gone bad since.
+		_, err := Backup(ctx, BackupConfig{From: config.From, To: config.To, Cluster: id, Work: config.Work, StoppedLog: config.StoppedLog, Verify: true})
 		if errors.Is(err, ErrUnproved) {
 			return nil, ErrNotCurrent
 		}
