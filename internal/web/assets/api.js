@@ -41,7 +41,7 @@ const slowMS = 5000;
 // Longer than any of the gateway's own timeouts.
 const giveUpMS = 30_000;
 
-/** Reports "slow", whose detail says whether any request is, and "unauthenticated". */
+/** Reports "sent", "slow", whose detail says whether any request is, and "unauthenticated". */
 export const requests = new EventTarget();
 let slowRequests = 0;
 
@@ -72,6 +72,7 @@ export const apiURL = (path) => `/api/v1/${path}${path.includes("?") ? "&" : "?"
  * @param {Options} options
  */
 export async function open(url, { method = "GET", json, signal }) {
+  requests.dispatchEvent(new Event("sent"));
   let response;
   try {
     const headers = json && { "Content-Type": "application/json" };

@@ -12,7 +12,8 @@ export async function consentView(request) {
   const ask = async (allow) => JSON.parse((await call("consent", { method: "POST", json: { query: `${params}`, allow }, signal })).body);
   const { client, redirect, url: denied } = await ask(false);
   const problem = h("div", {});
-  const allow = () => ask(true).then(({ url }) => location.replace(url), (error) => fill(problem, refusalNotice(error, { title: "That didn't work", serversHint: true })));
+  /** @type {() => Promise<void>} */
+  const allow = () => ask(true).then(({ url }) => location.replace(url), (error) => fill(problem, refusalNotice(error, { title: "That didn't work", serversHint: true, retry: allow })));
   // The server allows plain HTTP only on loopback.
   const where = redirect.startsWith("http:") ? "on this computer" : `at ${redirect}`;
   const content = h("div", { class: "card signin consent" }, h("h1", {}, "Let a program read as you?"),

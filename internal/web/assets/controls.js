@@ -5,6 +5,7 @@ import { navigate, searchURL } from "./links.js";
 import { step } from "./position.js";
 import { editQuery, qualifier } from "./query.js";
 import { parentOf, scopeOf } from "./refs.js";
+import { store, stored } from "./storage.js";
 
 export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 
@@ -117,14 +118,10 @@ function focusFilters() {
 /** The system's theme holds until the user picks the other. */
 function startTheme() {
   const { dataset } = document.documentElement;
-  try {
-    dataset.theme = localStorage.getItem("theme") ?? "";
-  } catch {
-    // The browser is set to refuse storage, so a choice lasts only for this visit.
-  }
+  dataset.theme = stored("theme") ?? "";
   byId("theme").addEventListener("click", () => {
     const dark = dataset.theme ? dataset.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
     dataset.theme = dark ? "light" : "dark";
-    localStorage.setItem("theme", dataset.theme);
+    store("theme", dataset.theme);
   });
 }

@@ -39,14 +39,15 @@ export function fill(element, ...children) {
 
 /**
  * A button that ignores clicks while its action runs. It isn't disabled, which would drop the focus.
+ * It also ignores the second click of a double click, which may come after the action, or reach a button that has taken the first one's place.
  * @param {string} label
  * @param {string} style
  * @param {(button: HTMLButtonElement) => unknown} action
  */
 export function button(label, style, action) {
   const element = h("button", { type: "button", class: style }, label);
-  element.addEventListener("click", async () => {
-    if (element.ariaBusy) return;
+  element.addEventListener("click", async ({ detail: clicks }) => {
+    if (element.ariaBusy || clicks > 1) return;
     element.ariaBusy = "true";
     try {
       await action(element);
@@ -54,6 +55,19 @@ export function button(label, style, action) {
       element.ariaBusy = null;
     }
   });
+  return element;
+}
+
+/**
+ * A button like that for a form, which Enter in a field presses too. Its action runs only if the fields are valid.
+ * @param {string} label
+ * @param {string} style
+ * @param {() => unknown} action
+ */
+export function submitButton(label, style, action) {
+  const element = button(label, style, ({ form }) => form?.reportValidity() && action());
+  element.type = "submit";
+  element.addEventListener("click", (event) => event.preventDefault());
   return element;
 }
 

@@ -7,10 +7,11 @@ import { byId, fill, h } from "./dom.js";
 import { cancelExports, leaveExports } from "./export.js";
 import { isPlainClick } from "./links.js";
 import { refusalNotice, slowNotice } from "./notices.js";
+import { claimEntry, dateEntry } from "./owners.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { reposView } from "./repos.js";
 import { searchView } from "./search.js";
-import { claimEntry, knownSession, watchSession } from "./session.js";
+import { knownSession, saySignedOut, visitorSession, watchSession } from "./session.js";
 import { returnFromProvider, signInFromLink, signInView } from "./signin.js";
 import { statusView } from "./status.js";
 import { tokensView } from "./tokens.js";
@@ -60,9 +61,11 @@ async function render(returning) {
   byId("view").ariaBusy = "true";
 
   const load = async () => {
-    const session = await knownSession();
+    dateEntry();
+    // Someone whose session can't be checked may still sign in as another.
+    const session = await (location.pathname === "/signin" ? knownSession().catch(visitorSession) : knownSession());
     signal.throwIfAborted();
-    const dropped = claimEntry(session);
+    const dropped = dropIfForeign(session);
     const params = new URLSearchParams(location.search);
     if (location.pathname === "/") setQuery(params.get("q") ?? "");
     if (session.required && !session.name) return signInView({ params, session, signal });
@@ -76,6 +79,16 @@ async function render(returning) {
   scrollTo(0, 0);
   returnTo(page, position);
   page.shown?.();
+}
+
+/**
+ * Reports whether the current entry of the history was someone else's, and has become the first page.
+ * @param {import("./session.js").Session} session
+ */
+function dropIfForeign({ name }) {
+  const dropped = claimEntry(name);
+  if (dropped && !name) saySignedOut();
+  return dropped;
 }
 
 /**
@@ -184,7 +197,7 @@ function onHistory() {
  */
 async function followHash(page) {
   returnTo(page, history.state?.position);
-  const dropped = claimEntry(await knownSession());
+  const dropped = dropIfForeign(await knownSession());
   if (dropped) render(false);
 }
 

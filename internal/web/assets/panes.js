@@ -1,6 +1,7 @@
 // The panes beside a file. In a wide window they are open unless the reader has closed them.
 // In a narrow one they start closed, and one at a time opens over the window's lower part.
 import { h } from "./dom.js";
+import { store, stored } from "./storage.js";
 
 // The same as in panes.css.
 const wide = matchMedia("(width >= 1100px)");
@@ -11,24 +12,14 @@ const wide = matchMedia("(width >= 1100px)");
 const storageKey = (id) => `closed-${id}`;
 
 /** @param {string} id */
-function startsOpen(id) {
-  try {
-    return wide.matches && localStorage.getItem(storageKey(id)) !== "true";
-  } catch {
-    return true; // The browser is set to refuse storage.
-  }
-}
+const startsOpen = (id) => wide.matches && stored(storageKey(id)) !== "true";
 
 /**
  * @param {string} id
  * @param {boolean} open
  */
 function remember(id, open) {
-  try {
-    if (wide.matches) localStorage.setItem(storageKey(id), String(!open));
-  } catch {
-    // The browser is set to refuse storage, so the choice lasts only for this file.
-  }
+  if (wide.matches) store(storageKey(id), String(!open));
 }
 
 /** Reports "open", so that the other pane can make room. */

@@ -4,6 +4,8 @@
 import { expectSession, Refusal, request, requests, unavailable } from "./api.js";
 import { button, byId, fill, h } from "./dom.js";
 import { notice, signInLink } from "./notices.js";
+import { recordSignIn, recordSignOut } from "./owners.js";
+import { store, stored } from "./storage.js";
 
 /**
  * @typedef {object} Session
@@ -20,11 +22,13 @@ import { notice, signInLink } from "./notices.js";
 const endpoint = "/api/v1/session";
 const idKey = "session";
 const noSession = "none";
-// Under this key, localStorage has the time of the last sign-out. It tells a user who left from a token that ran out.
-const signedOutKey = "signed-out";
+// A token can end while nobody touches the page. A tab that is in sight asks again after this long without a request.
+const idleCheckMS = 10_000;
 
 /** @type {Session | undefined} */
 let current;
+// There is a sign that the current session is over, so nothing is shown until the server has answered.
+let inDoubt = false;
 let onChange = () => {};
 // Counts checks, so that a late answer can't replace a newer one.
 let checksBegun = 0;
@@ -38,16 +42,30 @@ let signingOut = false;
  */
 export function watchSession(changed) {
   onChange = changed;
+  const doubt = () => {
+    if (signingOut || inDoubt) return;
+    inDoubt = true;
+    onChange();
+  };
   // If the server can't be reached, the next request says so.
-  const check = () => signingOut || checkSession().catch(() => {});
-  requests.addEventListener("unauthenticated", check);
+  const check = (ifUnknown = () => {}) => signingOut || checkSession().catch(ifUnknown);
+  requests.addEventListener("unauthenticated", () => check(doubt));
   // Another tab has signed in or out, or has found that the session has ended.
-  addEventListener("storage", (event) => event.key === signedOutKey || check());
+  addEventListener("storage", () => current && current.id !== storedID() && doubt());
   document.addEventListener("visibilitychange", () => document.hidden || check());
+
+  let idleTimer = 0;
+  requests.addEventListener("sent", () => {
+    clearTimeout(idleTimer);
+    idleTimer = setTimeout(() => current?.name && !document.hidden && check(), idleCheckMS);
+  });
 }
 
-/** Asks the server only the first time. */
-export const knownSession = async () => current ?? checkSession();
+/** Asks the server only the first time, and when in doubt. */
+export const knownSession = async () => (current && !inDoubt ? current : checkSession());
+
+/** What the server offers someone who isn't signed in. */
+export const visitorSession = () => askSession(noSession);
 
 /**
  * Asks the server who is signed in, and shows that. It fails if the server can't say.
@@ -55,7 +73,12 @@ export const knownSession = async () => current ?? checkSession();
  */
 export async function checkSession() {
   const check = ++checksBegun;
-  const session = await askSession();
+  const session = await askSession().catch((error) => {
+    // Signing out works even if the server can't say who is signed in, as when the lease on permissions has ended.
+    if (!current && storedID() !== noSession) fill(byId("account"), signOutButton());
+    throw error;
+  });
+  if (session.id === storedID()) inDoubt = false;
   if (current && (check < checkShown || current.id === session.id)) return current;
   const previous = current;
   session.ended ||= !!previous?.name && !session.name;
@@ -67,23 +90,10 @@ export async function checkSession() {
   return session;
 }
 
-function storedID() {
-  try {
-    return localStorage.getItem(idKey) ?? noSession;
-  } catch {
-    return noSession; // The browser is set to refuse storage.
-  }
-}
+const storedID = () => stored(idKey) ?? noSession;
 
 /** @param {string} id */
-function storeID(id) {
-  try {
-    if (id === noSession) localStorage.removeItem(idKey);
-    else localStorage.setItem(idKey, id);
-  } catch {
-    // signIn finds that out, and says so.
-  }
-}
+const storeID = (id) => store(idKey, id === noSession ? null : id);
 
 /** @returns {Promise<Session>} */
 export async function askSession(id = storedID()) {
@@ -98,52 +108,24 @@ export async function askSession(id = storedID()) {
     // Unless another tab has just signed in, the session has ended.
     if (![id, noSession].includes(storedID())) return askSession();
     storeID(noSession);
-    return { ...(await askSession(noSession)), ended: true };
+    return { ...(await visitorSession()), ended: true };
   }
 }
 
 /** @param {Session} session */
 function show({ name, label, admin, byProvider, ended }) {
   if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), byProvider && h("a", { href: "/tokens" }, "Tokens"),
-    h("span", { class: "user", title: name }, label), button("Sign out", "link", signOut));
+    h("span", { class: "user", title: name }, label), signOutButton());
   else fill(byId("account"), signInLink());
-  fill(byId("session"), ended && signedOutNotice());
+  if (ended) saySignedOut();
+  else fill(byId("session"));
 }
 
-const signedOutNotice = () => notice("warning", "You are signed out", !current?.required && "Only public repositories are shown. ", signInLink());
-
-function recordSignOut() {
-  try {
-    localStorage.setItem(signedOutKey, `${Date.now()}`);
-  } catch {
-    // The browser is set to refuse storage, so every end of a session counts as a sign-out.
-  }
+export function saySignedOut() {
+  fill(byId("session"), notice("warning", "You are signed out", !current?.required && "Only public repositories are shown. ", signInLink()));
 }
 
-/** @param {number} time */
-function signedOutSince(time) {
-  try {
-    return Number(localStorage.getItem(signedOutKey)) >= time;
-  } catch {
-    return true;
-  }
-}
-
-/**
- * Marks the current entry of the history as this user's. Its URL may name private code, so an entry of
- * someone who has signed out, or of another user, becomes the first page. It reports whether that happened.
- * One whose token merely ran out stays, so that they can sign in and go on.
- * @param {Session} session
- */
-export function claimEntry({ name }) {
-  /** @type {{name: string, since: number} | undefined} */
-  const owner = history.state?.owner;
-  const foreign = !!owner && owner.name !== name && (!!name || signedOutSince(owner.since));
-  if (foreign) history.replaceState(null, "", "/");
-  if (foreign && !name) fill(byId("session"), signedOutNotice());
-  if (name && owner?.name !== name) history.replaceState({ ...history.state, owner: { name, since: Date.now() } }, "");
-  return foreign;
-}
+const signOutButton = () => button("Sign out", "link", signOut);
 
 async function signOut() {
   signingOut = true;
@@ -171,5 +153,6 @@ export async function signIn(json) {
   storeID(headers.get("Spur-Session") ?? noSession);
   const { name } = await askSession();
   if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies and storage for this site.");
+  recordSignIn(name);
   return name;
 }

@@ -1,6 +1,6 @@
 // The ways to sign in: a pasted token, a link that holds one, and a visit to the provider.
 import { request } from "./api.js";
-import { button, fill, h } from "./dom.js";
+import { button, fill, h, submitButton } from "./dom.js";
 import { notice, refusalNotice } from "./notices.js";
 import { askSession, signIn } from "./session.js";
 
@@ -8,7 +8,7 @@ import { askSession, signIn } from "./session.js";
  * Where to go once signed in.
  * @typedef {object} Destination
  * @property {string} [afterSignIn] a URL
- * @property {{name: string}} [owner] the user who had reached it, if any
+ * @property {import("./owners.js").Owner} [owner] who had reached it
  */
 
 // Under this key, sessionStorage has the Destination and the server's sealed text while the user is at the provider. No other tab sees it.
@@ -22,7 +22,7 @@ let providerFailure;
  * @param {Destination} destination
  * @param {string} name
  */
-const placeFor = ({ afterSignIn = "/", owner }, name) => (!owner || owner.name === name ? ownPath(afterSignIn) : "/");
+const placeFor = ({ afterSignIn = "/", owner }, name) => (!owner?.name || owner.name === name ? ownPath(afterSignIn) : "/");
 
 /**
  * Returns a URL of this site without its origin, and the first page for any other.
@@ -64,8 +64,11 @@ async function leaveForProvider(offer, destination) {
   location.assign(url);
 }
 
-/** @param {unknown} error */
-const failureNotice = (error) => refusalNotice(error, { title: "Signing in failed", serversHint: true });
+/**
+ * @param {unknown} error
+ * @param {() => unknown} [retry]
+ */
+const failureNotice = (error, retry) => refusalNotice(error, { title: "Signing in failed", serversHint: true, retry });
 
 /** If the provider has just sent the user back, this signs them in. The address becomes their destination, or else the form, which says what failed. */
 export async function returnFromProvider() {
@@ -98,9 +101,9 @@ const currentDestination = () => ({ afterSignIn: location.pathname === "/signin"
 function providerButton(offer) {
   const problem = h("div", {}, providerFailure);
   providerFailure = undefined;
-  const go = button(`Sign in with ${offer.provider}`, "primary provider",
-    () => leaveForProvider(offer, currentDestination()).catch((error) => fill(problem, failureNotice(error))));
-  return { problem, go };
+  /** @type {() => Promise<void>} */
+  const leave = () => leaveForProvider(offer, currentDestination()).catch((error) => fill(problem, failureNotice(error, leave)));
+  return { problem, go: button(`Sign in with ${offer.provider}`, "primary provider", leave) };
 }
 
 /** @type {import("./main.js").View} */
@@ -109,19 +112,21 @@ export async function signInView({ session: { offer, required } }) {
   const token = h("input", { id: "token", type: "password", required: "", autocomplete: "off" });
   const problem = h("div", {});
   const advice = provider ? "Or paste a Spur token." : "Paste a Spur token, or a JWT from your code host.";
-  const form = h("form", { class: "card signin" }, h("h1", {}, "Sign in"), provider?.problem, provider?.go,
-    h("p", {}, advice, !required && " Without signing in you can search public repositories."),
-    h("label", { for: "token" }, "Token"), token, problem, provider ? h("button", {}, "Sign in with the token") : h("button", { class: "primary" }, "Sign in"));
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
+  const submit = submitButton(provider ? "Sign in with the token" : "Sign in", provider ? "" : "primary", signInWithToken);
+  async function signInWithToken() {
     try {
       const name = await signIn({ token: token.value.trim() });
+      // A second sign-in would end this session, and the page would be gone before it got the next.
+      submit.disabled = true;
       // Going to the same URL wouldn't load the page again if that has a fragment.
       history.replaceState(null, "", placeFor(currentDestination(), name));
       location.reload();
     } catch (error) {
-      fill(problem, refusalNotice(error, { retry: () => form.requestSubmit() }));
+      fill(problem, refusalNotice(error, { retry: () => submit.click() }));
     }
-  });
+  }
+  const form = h("form", { class: "card signin" }, h("h1", {}, "Sign in"), provider?.problem, provider?.go,
+    h("p", {}, advice, !required && " Without signing in you can search public repositories."),
+    h("label", { for: "token" }, "Token"), token, problem, submit);
   return { title: "Sign in", content: form, focus: provider?.go ?? token };
 }
