@@ -180,7 +180,7 @@ declare namespace API {
     version: string;
     log: { leader_version: string };
     shards: {
-      total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number;
+      total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number; without_room?: number;
       split?: { shards: number; done: number; seconds_left: number; waits_for?: "repair" | "replicas" | "room" | "requests" };
     };
     repos: number;
@@ -190,6 +190,10 @@ declare namespace API {
     pending_pushes: number;
     last_backup?: string;
     backup_stale: boolean;
+    outage: boolean;
+    repairing: number;
+    reindexing: boolean;
+    reindex_bytes: number;
     lease?: { host: string; copied_at: string; ttl_seconds: number; seconds_left: number };
     damaged_repos: number;
     damaged?: string[];

@@ -18,10 +18,8 @@ import (
 
 // signInAndSearch ends with a private result on the page, and returns the token.
 func signInAndSearch(b *tab, c *harness.Cluster) string {
-	token, err := c.Admin.NewToken(b.t.Context(), "ada", 3600)
-	require.NoError(b.t, err)
-	b.open(search("classified") + "#token=" + token)
-	b.expectTexts("mark", "classified")
+	token := newToken(b, c, "ada")
+	b.searchAs(token)
 	return token
 }
 
@@ -107,8 +105,7 @@ func nextUserSeesNoName(b *tab, c *harness.Cluster) {
 	b.expectSays(".notice", "You are signed out")
 	b.expect("q.value", "")
 
-	token, err := c.Admin.NewToken(b.t.Context(), "bob", 3600)
-	require.NoError(b.t, err)
+	token := newToken(b, c, "bob")
 	b.click("#account a")
 	b.typeInto("#token", token+"\r")
 	b.expectTexts(".user", "bob")

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -26,6 +27,7 @@ func (s *Server) folder(c *call) error {
 		return err
 	}
 	v.path = strings.Trim(v.path, "/")
+	c.w.Header().Set("Spur-Snapshot", searcher.FormatSnapshot(v.Point()))
 	out := folderStream{stream: newStream(c, jsonType)}
 	defer out.close()
 	if err := out.begin(v); err != nil {

@@ -10,7 +10,7 @@ import { refPicker } from "./picker.js";
 import { measureBars } from "./position.js";
 import { qualifier } from "./query.js";
 import { fileReader } from "./reader.js";
-import { parentOf, scopeOf, shortRef, splitName } from "./refs.js";
+import { listRefs, parentOf, scopeOf, shortRef, splitName } from "./refs.js";
 import { sourceQuery } from "./source.js";
 
 /** @typedef {import("./links.js").Place} Place */
@@ -23,6 +23,41 @@ import { sourceQuery } from "./source.js";
 async function readFile({ repo, bytes, snapshot = "" }, signal) {
   const { answer } = await atOrAfter(snapshot, (at) => call(`file?${placeQuery({ repo, bytes, snapshot: at })}`, { signal }));
   return answer;
+}
+
+/**
+ * The place that a view is to show: its URL's, as the reader saw it if they are returning.
+ * @param {Parameters<import("./main.js").View>[0]} request
+ * @returns {Place}
+ */
+function askedPlace({ params, snapshot, seen }) {
+  const linked = parsePlace(params);
+  return { ...linked, ...(linked.commit ? {} : seen), snapshot: snapshot ?? linked.snapshot };
+}
+
+/**
+ * Whether a place wasn't found because its branch has become the default, which has the repository's plain name.
+ * @param {Place} place
+ * @param {unknown} error
+ * @param {AbortSignal} signal
+ */
+async function becameDefault({ repo }, error, signal) {
+  const { parent, ref } = splitName(repo);
+  if (!ref || !(error instanceof Refusal) || error.code !== "not_found") return false;
+  const listed = await listRefs(parent, signal).catch(() => undefined);
+  return !!listed?.branch && ref === `refs/heads/${listed.branch}`;
+}
+
+/**
+ * Moves a view's request, and its URL, from a branch's long name to the plain one. It drops the snapshot, at which that name was another branch's.
+ * @param {Parameters<import("./main.js").View>[0]} request
+ * @param {(place: Place) => string} urlOf
+ */
+function inDefaultBranch(request, urlOf) {
+  request.signal.throwIfAborted();
+  const linked = parsePlace(request.params);
+  history.replaceState(history.state, "", urlOf({ ...linked, repo: parentOf(linked.repo), snapshot: "" }) + location.hash);
+  return { ...request, params: new URLSearchParams(location.search), snapshot: undefined };
 }
 
 const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) ? commit.slice(0, 8) : commit);
@@ -64,10 +99,12 @@ function newerNotice(asked, place, ...consequence) {
 }
 
 /** @type {import("./main.js").View} */
-export async function treeView({ params, signal }) {
-  const asked = parsePlace(params);
+export async function treeView(request) {
+  const { signal } = request;
+  const asked = askedPlace(request);
   const title = titleOf(asked, `/${readable(asked.bytes)}`);
   const answer = await listFolder(asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  if ("error" in answer && (await becameDefault(asked, answer.error, signal))) return treeView(inDefaultBranch(request, treeURL));
   // Another ref may have the folder, so the way to those stays.
   if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(asked, treeURL), refusalNotice(answer.error)), failed: true };
   const { place, entries, truncated } = answer;
@@ -77,15 +114,17 @@ export async function treeView({ params, signal }) {
   const content = h("div", { class: "browse" }, heading(place, treeURL, {}, newerNotice(asked, place, ".")),
     truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
     rows.length > 0 ? h("ul", { class: "card tree" }, ...rows) : h("p", { class: "empty" }, "There are no files here."));
-  return { title, content, repo: place.repo };
+  return { title, content, repo: place.repo, snapshot: place.snapshot, seen: { commit: place.commit } };
 }
 
 /** @type {import("./main.js").View} */
-export async function fileView({ params, signal, snapshot: returnedTo }) {
-  const asked = parsePlace(params);
+export async function fileView(request) {
+  const { signal } = request;
+  const asked = askedPlace(request);
   const name = readable(asked.bytes).replace(/^.*\//s, "");
   const title = `${name} · ${titleOf(asked)}`;
-  const answer = await readFile({ ...asked, snapshot: returnedTo ?? asked.snapshot }, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  const answer = await readFile(asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
+  if ("error" in answer && (await becameDefault(asked, answer.error, signal))) return fileView(inDefaultBranch(request, fileURL));
   // The refusal of a file that can't be shown, such as a binary one, still says where it is.
   const headers = "error" in answer ? answer.error instanceof Refusal && answer.error.headers : answer.headers;
   const header = (/** @type {string} */ key) => (headers && headers.get(key)) || "";
@@ -130,5 +169,10 @@ export async function fileView({ params, signal, snapshot: returnedTo }) {
     shownLines.followHash(position?.line);
     reader.restore(position);
   };
-  return { title, repo: place.repo, snapshot, followHash, followed: reader.followed, content: h("div", { class: "browse" }, bar, h("div", { class: "reader" }, card, ...reader.parts)) };
+  // With the file's content in it, the address keeps its lines through commits that leave the file alone.
+  const shown = () => {
+    if (asked.commit === place.commit && !asked.blob) renameView(fileURL(place) + location.hash);
+  };
+  const content = h("div", { class: "browse" }, bar, h("div", { class: "reader" }, card, ...reader.parts));
+  return { title, content, repo: place.repo, snapshot, seen: { commit: place.commit, blob: place.blob }, shown, followHash, followed: reader.followed };
 }

@@ -1,8 +1,8 @@
 // The sidebar: narrows a search by writing qualifiers into its query.
 import { dialects } from "./dialects.js";
 import { count, fill, h } from "./dom.js";
-import { navigate, searchURL } from "./links.js";
-import { escapeRegex, qualifier } from "./query.js";
+import { foldersAbove, navigate, searchURL } from "./links.js";
+import { qualifier, underFolder } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf } from "./refs.js";
 import { tallyText } from "./totals.js";
 
@@ -68,15 +68,15 @@ export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
     if (totals.ref && !refList.hasChildNodes()) fill(refList, ...refChoices(query, totals.ref.groups));
     facets.forEach(({ name, values }, i) => {
       const counted = { lang: totals.lang, repo: totals.repo ?? totals.all }[name];
-      const groups = counted?.groups.filter((group) => group.name);
-      // An estimate lists no group where all are too small for its sample.
-      const tallies = groups?.length ? groups : tally(results.flatMap((result) => values(result, active)));
+      const groups = counted?.groups.filter((group) => group.name) ?? [];
+      const loaded = tally(results.flatMap((result) => values(result, active)));
       // A result names only the language of its first place.
-      const whole = !!groups?.length || (exact && (name !== "lang" || results.every(({ locations }) => locations.length === 1)));
-      const choices = (name === "lang" ? withDialects(tallies) : tallies).slice(0, maxChoices);
-      const names = tallies.map((group) => group.name);
+      const allLoaded = exact && (name !== "lang" || results.every(({ locations }) => locations.length === 1));
+      const asFiltered = name === "lang" ? withDialects : commonestFirst;
+      const choices = choicesOf(asFiltered(groups), counted?.exact && groups.length > 0 ? [] : asFiltered(loaded), allLoaded);
+      const names = loaded.map((group) => group.name);
       const focused = lists[i].querySelector(":focus")?.getAttribute("href");
-      fill(lists[i], ...choices.map((group) => facetChoice(name, group.name, tallyText(group) + (whole ? "" : "+"), names)));
+      fill(lists[i], ...choices.map(({ value, number }) => facetChoice(name, value, number, names)));
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
@@ -95,11 +95,10 @@ export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
  */
 function folderFilter(folder, folders) {
   const hasTwin = folders.some((other) => other !== folder && other.toUpperCase().toLowerCase() === folder.toLowerCase());
-  return /^[\w./-]+$/.test(folder) && !hasTwin ? folderGlob(folder) : folderRegex(folder);
+  return /^[\w./-]+$/.test(folder) && !hasTwin ? folderGlob(folder) : underFolder(folder);
 }
 
 const folderGlob = (/** @type {string} */ folder) => `path:/${folder}**`;
-const folderRegex = (/** @type {string} */ folder) => `path:/(?s-i)\\A${escapeRegex(folder)}/`;
 
 /**
  * The folder of a path that lies just under the deepest one that is chosen, or "" if there is none.
@@ -107,8 +106,8 @@ const folderRegex = (/** @type {string} */ folder) => `path:/(?s-i)\\A${escapeRe
  * @param {string[]} active the query's filters
  */
 function nextFolder(path, active) {
-  const folders = [...path.matchAll(/\//g)].map(({ index }) => path.slice(0, index + 1));
-  const deepest = folders.findLastIndex((folder) => active.includes(folderGlob(folder)) || active.includes(folderRegex(folder)));
+  const folders = foldersAbove(path);
+  const deepest = folders.findLastIndex((folder) => active.includes(folderGlob(folder)) || active.includes(underFolder(folder)));
   return folders[deepest + 1] ?? "";
 }
 
@@ -126,6 +125,19 @@ function tally(values) {
   const counts = new Map();
   for (const value of values) if (value) counts.set(value, (counts.get(value) ?? 0) + 1);
   return commonestFirst([...counts].map(([name, files]) => ({ name, files })));
+}
+
+/**
+ * The commonest values of the totals, and then those of the loaded results. An estimate lacks the groups that are too small for its sample.
+ * @param {Groups} counted
+ * @param {Groups} loaded
+ * @param {boolean} allLoaded
+ */
+function choicesOf(counted, loaded, allLoaded) {
+  const numbers = new Map(loaded.map((group) => [group.name, tallyText(group) + (allLoaded ? "" : "+")]));
+  for (const group of counted) numbers.set(group.name, tallyText(group));
+  const offered = new Set([...counted.slice(0, maxChoices), ...loaded.slice(0, maxChoices)].map(({ name }) => name));
+  return [...offered].map((value) => ({ value, number: numbers.get(value) ?? "" }));
 }
 
 /**

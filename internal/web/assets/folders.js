@@ -1,7 +1,7 @@
 // The tree of folders beside a file. A folder is listed when it is first opened.
 import { atOrAfter, call } from "./api.js";
 import { count, fill, h } from "./dom.js";
-import { fileURL, placeQuery, toBytes } from "./links.js";
+import { fileURL, foldersAbove, placeQuery, toBytes } from "./links.js";
 import { refusalNotice } from "./notices.js";
 import { remark, reveal } from "./panes.js";
 
@@ -13,10 +13,10 @@ import { remark, reveal } from "./panes.js";
  * @param {AbortSignal} [signal]
  */
 export async function listFolder({ repo, bytes, snapshot = "" }, signal) {
-  const { answer, expired } = await atOrAfter(snapshot, (at) => call(`tree?${placeQuery({ repo, bytes, snapshot: at })}`, { signal }));
+  const { answer } = await atOrAfter(snapshot, (at) => call(`tree?${placeQuery({ repo, bytes, snapshot: at })}`, { signal }));
   /** @type {API.Tree} */
   const tree = JSON.parse(answer.body);
-  const place = { repo, bytes, snapshot: expired ? "" : snapshot, commit: tree.commit };
+  const place = { repo, bytes, snapshot: answer.headers.get("Spur-Snapshot") ?? "", commit: tree.commit };
   const entries = tree.entries.toSorted((a, b) => b.type.localeCompare(a.type))
     .map(({ name, name_base64, type }) => ({ name, type, place: { ...place, bytes: (bytes && `${bytes}/`) + toBytes(name, name_base64) } }));
   return { place, entries, truncated: tree.truncated };
@@ -49,7 +49,11 @@ function entriesOf(place, tree) {
     fill(element, h("li", { class: "loading" }, remark("Loading…")));
     try {
       const { entries, truncated } = await tree.list(place);
-      for (const { name, type, place: child } of entries) rows.set(child.bytes, (type === "folder" ? folderRow : fileRow)(name, child, tree));
+      for (const { name, type, place: child } of entries) {
+        // A link names the commit on the screen, so that the next view says if it is of a newer one.
+        const linked = { ...child, commit: place.commit };
+        rows.set(child.bytes, (type === "folder" ? folderRow : fileRow)(name, linked, tree));
+      }
       const rest = truncated && h("li", {}, remark(`Only the first ${count(entries.length, "entry", "entries")} are listed. “Find a file” reaches the others.`));
       fill(element, ...[...rows.values()].map((row) => row.element), rest);
     } catch (error) {
@@ -98,7 +102,7 @@ const mostAhead = 12;
  * @param {Place} file
  */
 function listingAhead(file) {
-  const folders = ["", ...[...file.bytes.matchAll(/\//g)].map(({ index }) => file.bytes.slice(0, index))].slice(0, mostAhead);
+  const folders = ["", ...foldersAbove(file.bytes).map((folder) => folder.slice(0, -1))].slice(0, mostAhead);
   const answers = new Map(folders.map((bytes) => [bytes, listFolder({ ...file, bytes })]));
   for (const answer of answers.values()) answer.catch(() => answers.clear()); // A second try must not meet the first one's failures.
   return (/** @type {Place} */ folder) => {

@@ -1,5 +1,4 @@
 // A name's definitions and uses, as links beside the file that has it.
-import { search, timeoutMS } from "./api.js";
 import { excerpt } from "./code.js";
 import { count, fill, h } from "./dom.js";
 import { fileURL, matchFragment, placeOf, readable, searchURL } from "./links.js";
@@ -7,18 +6,17 @@ import { gapNotices, gapsOf, notice, refusalNotice } from "./notices.js";
 import { remark, sheet } from "./panes.js";
 import { exactPath, qualifier, usesTerm } from "./query.js";
 import { parentOf, scopeOf } from "./refs.js";
-import { askAbout, failureNotice } from "./source.js";
+import { askAbout, failureNotice, hasNewerCommit } from "./source.js";
+import { findUses, usesQuery } from "./uses.js";
 import { byteLength } from "./words.js";
 
 /**
  * @typedef {import("./source.js").Source} Source
  * @typedef {import("./links.js").Place} Place
  * @typedef {import("./words.js").Word} Word
+ * @typedef {API.DefinitionList & {newer: boolean}} Found `newer` says that they are of a later commit than the one on the screen
  */
 
-// The pane shows this much. A link leads to a search for the rest.
-const usesHere = { max_lines: 200 };
-const usesElsewhere = { limit: 30, max_lines: 10, max_locations: 5 };
 // Further definitions are folded away, so that the uses stay in sight.
 const firstCandidates = 5;
 
@@ -26,9 +24,13 @@ const firstCandidates = 5;
  * @param {Source} source
  * @param {Word} word
  * @param {AbortSignal} signal
- * @returns {Promise<API.DefinitionList>}
+ * @returns {Promise<Found>}
  */
-export const findDefinitions = (source, { line, offset }, signal) => askAbout(source, "definitions", { line: `${line}`, offset: `${offset}` }, signal);
+export async function findDefinitions(source, { line, offset }, signal) {
+  /** @type {API.DefinitionList} */
+  const found = await askAbout(source, "definitions", { line: `${line}`, offset: `${offset}` }, signal);
+  return { ...found, newer: await hasNewerCommit(source, found.snapshot, signal) };
+}
 
 /** @type {(source: Source, place: Place) => boolean} */
 const isSameRepo = (source, { repo }) => repo.toLowerCase() === source.repo.toLowerCase();
@@ -47,7 +49,7 @@ const linkTo = (source, place, fragment) => (isSameFile(source, place) ? fragmen
  * Neither rejects, since the sheet shows what fails.
  * @param {Source} source
  * @param {Word} word
- * @param {Promise<API.DefinitionList>} asked
+ * @param {Promise<Found>} asked
  * @param {{close: () => void, retry: () => unknown, signal: AbortSignal}} controls
  */
 export function nameSheet(source, word, asked, { close, retry, signal }) {
@@ -61,6 +63,7 @@ export function nameSheet(source, word, asked, { close, retry, signal }) {
       const found = await asked;
       if (found.name) {
         fill(title, h("code", {}, found.name));
+        if (found.newer) loading.before(notice("info", "These are of a newer commit", "The one on the screen is no longer indexed. This file is the same in both."));
         loading.before(definitionsPart(source, found, retry));
         return found;
       }
@@ -78,8 +81,6 @@ export function nameSheet(source, word, asked, { close, retry, signal }) {
     try {
       const uses = await findUses(source, found, signal);
       loading.replaceWith(usesPart(source, found.name, uses, retry));
-      const [commit] = Object.values(uses.here.commits);
-      if (commit !== source.commit) body.prepend(notice("info", "These are of a newer commit", "The one on the screen is no longer indexed. This file is the same in both."));
       return uses.here.results.filter(({ blob }) => blob === source.blob).flatMap(({ lines }) => lines);
     } catch (error) {
       if (!signal.aborted) loading.replaceWith(h("section", { class: "uses" }, h("h3", {}, "Uses"), refusalNotice(error, { retry })));
@@ -128,41 +129,19 @@ function rangesOfName(text, name) {
   return [];
 }
 
-/** @type {(source: Source, name: string) => string} */
-const usesQuery = ({ repo }, name) => `${usesTerm(name)} ${scopeOf(repo)}`;
-
-/**
- * This file is searched apart from the others, so that it comes first however many they are.
- * @param {Source} source
- * @param {API.DefinitionList} found
- * @param {AbortSignal} signal
- */
-async function findUses(source, { name, snapshot }, signal) {
-  const query = usesQuery(source, name);
-  const thisFile = exactPath(readable(source.bytes));
-  const [here, elsewhere] = await Promise.all([
-    search({ query: `${query} ${thisFile}`, ...usesHere, snapshot, timeout_ms: timeoutMS }, signal),
-    search({ query: `${query} -${thisFile}`, ...usesElsewhere, snapshot, timeout_ms: timeoutMS }, signal),
-  ]);
-  return { here, elsewhere };
-}
-
 /**
  * @param {Source} source
  * @param {string} name
  * @param {Awaited<ReturnType<typeof findUses>>} uses
  * @param {() => unknown} retry
  */
-function usesPart(source, name, { here, elsewhere }, retry) {
+function usesPart(source, name, { here, pages, files }, retry) {
   const query = usesQuery(source, name);
-  const files = [...here.results, ...elsewhere.results].flatMap((result) => result.locations.map((location) => ({ location, ...result })));
-  const path = readable(source.bytes);
-  files.sort((a, b) => sharedFolders(path, b.location.path) - sharedFolders(path, a.location.path));
   const rows = files.map(({ location, blob, lines, more_lines: more }) => fileRows(source, placeOf(location, here.snapshot, blob), lines,
     more && h("a", { class: "further stop", href: searchURL(`${query} ${exactPath(location.path)}`) }, "More in this file")));
   const total = files.reduce((sum, { lines }) => sum + lines.length, 0);
-  const lacking = [elsewhere, here].find((page) => gapsOf(page).length > 0);
-  const whole = [here, elsewhere].every((page) => page.partial_reasons.length === 0);
+  const lacking = pages.find((page) => gapsOf(page).length > 0);
+  const whole = pages.every((page) => page.partial_reasons.length === 0);
   const otherRepos = `${usesTerm(name)} -${qualifier("repo", parentOf(source.repo))}`;
   return h("section", { class: "uses" },
     h("h3", {}, "Uses", total > 0 && h("small", {}, `${whole ? "" : "at least "}${count(total, "line")} in ${count(files.length, "file")}`)),
@@ -172,9 +151,6 @@ function usesPart(source, name, { here, elsewhere }, retry) {
     !whole && h("a", { class: "further stop", href: searchURL(query) }, "All uses in this repository"),
     h("a", { class: "further stop", href: searchURL(otherRepos) }, "Search other repositories"));
 }
-
-/** @type {(a: string, b: string) => number} */
-const sharedFolders = (a, b) => [...a.matchAll(/\//g)].filter(({ index }) => b.startsWith(a.slice(0, index + 1))).length;
 
 /**
  * Some lines of one file, under its name.

@@ -25,6 +25,12 @@ export function readable(bytes) {
 }
 
 /**
+ * The folders that hold a path, from the outermost, each with its last slash.
+ * @param {string} path
+ */
+export const foldersAbove = (path) => [...path.matchAll(/\//g)].map(({ index }) => path.slice(0, index + 1));
+
+/**
  * The query string that names a place, both to the API and in the page's URLs.
  * @param {Place} place
  */

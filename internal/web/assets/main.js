@@ -18,6 +18,8 @@ import { tokensView } from "./tokens.js";
 
 /** @typedef {import("./position.js").Position} Position */
 
+/** @typedef {{commit?: string, blob?: string}} Seen */
+
 /**
  * @typedef {object} Page
  * @property {string} title
@@ -28,10 +30,11 @@ import { tokensView } from "./tokens.js";
  * @property {(position?: Position) => void} [followHash] called once the content is shown, and when the URL's fragment changes, with the position that will be restored
  * @property {() => Position["followed"]} [followed] the view's own part of the position
  * @property {string} [snapshot] that of the content, to which Back returns
+ * @property {Seen} [seen] what a file or a folder shows, so that Back can tell if it gets another
  * @property {boolean} [failed] it stands in for the view, whose position stays saved
  */
 
-/** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position, snapshot?: string}) => Promise<Page>} View */
+/** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position, snapshot?: string, seen?: Seen}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
 const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView],
@@ -51,7 +54,7 @@ const currentURL = () => location.pathname + location.search;
  */
 async function render(returning) {
   if (left) return;
-  const snapshot = returning ? history.state?.snapshot : undefined;
+  const { snapshot, seen } = (returning && history.state) || {};
   /** @type {Position | undefined} */
   const position = history.state?.position;
   loading.abort();
@@ -71,7 +74,7 @@ async function render(returning) {
     if (session.required && !session.name) return signInView({ params, session, signal });
     if (dropped) return searchView({ params, session, signal });
     const view = views.get(location.pathname) ?? searchView;
-    return view({ params, session, signal, position, snapshot });
+    return view({ params, session, signal, position, snapshot, seen });
   };
   const page = await load().catch(failurePage);
   if (signal.aborted) return;
@@ -138,7 +141,7 @@ function display(page) {
   const home = page.content.matches(".home");
   document.title = page.title ? `${page.title} · Spur` : "Spur";
   document.body.classList.toggle("at-home", home);
-  if (page.snapshot) history.replaceState({ ...history.state, snapshot: page.snapshot }, "");
+  if (page.snapshot) history.replaceState({ ...history.state, snapshot: page.snapshot, seen: page.seen }, "");
   fill(byId("view"), page.content);
   fill(byId("outcome"), ...leaveExports());
   byId("view").ariaBusy = null;

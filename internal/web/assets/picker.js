@@ -1,9 +1,8 @@
 // Leads from a file or a folder to the same path in another branch or tag.
-import { call } from "./api.js";
 import { fill, h } from "./dom.js";
 import { menu } from "./menu.js";
 import { refusalNotice } from "./notices.js";
-import { compareRefs, refLabel, shortRef, splitName } from "./refs.js";
+import { compareRefs, listRefs, refLabel, shortRef, splitName } from "./refs.js";
 
 /**
  * @typedef {import("./links.js").Place} Place
@@ -33,7 +32,7 @@ export function refPicker(place, urlOf) {
     fill(list);
     fill(note, "Loading…");
     try {
-      choices = choicesOf(JSON.parse((await call(`refs?${new URLSearchParams({ repo: parent })}`)).body), place, urlOf);
+      choices = choicesOf(await listRefs(parent), place, urlOf);
       showMatches();
     } catch (error) {
       fill(note, refusalNotice(error, { retry: load }));

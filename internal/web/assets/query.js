@@ -73,3 +73,15 @@ export const escapeRegex = (text) => text.replace(/[^\p{L}\w-]/gu, (c) => (/[./]
  * @param {string} path
  */
 export const exactPath = (path) => `path:/(?s-i)\\A${escapeRegex(path)}\\z/`;
+
+/**
+ * The term that finds the files of a folder and of all below it.
+ * @param {string} folder with its last slash
+ */
+export const underFolder = (folder) => `path:/(?s-i)\\A${escapeRegex(folder)}/`;
+
+/**
+ * The term that finds a folder's own files.
+ * @param {string} folder with its last slash, or "" for the root
+ */
+export const inFolder = (folder) => `path:/(?s-i)\\A${escapeRegex(folder)}[^\\/]*\\z/`;

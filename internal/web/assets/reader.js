@@ -111,7 +111,7 @@ function nameFollower(source, lines, symbols, outline, viewSignal) {
 
   /**
    * @param {Word} word
-   * @param {Promise<API.DefinitionList>} [asked] if its definitions have been asked for already
+   * @param {Promise<import("./follow.js").Found>} [asked] if its definitions have been asked for already
    */
   const show = (word, asked) => {
     beginChoice();
@@ -155,8 +155,10 @@ function nameFollower(source, lines, symbols, outline, viewSignal) {
 
     const { defined, signal, firstLink } = show(word, asked);
     if (opens) scrollBy(0, distanceFromSight(lines, word));
-    const goesStraight = (click.ctrlKey || click.metaKey) && (await defined)?.sure;
-    if (goesStraight && !signal.aborted) firstLink()?.click();
+    if (!click.ctrlKey && !click.metaKey) return;
+    // The notice of a newer commit is in the pane, so the reader must get to see it.
+    const found = await defined;
+    if (found?.sure && !found.newer && !signal.aborted) firstLink()?.click();
   };
 
   watchPointer(lines, highlight, onClick);

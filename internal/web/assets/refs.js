@@ -1,4 +1,5 @@
 // Branches and tags. The API gives each a long name, such as acme/api:refs/tags/v1, and the default branch its repository's own.
+import { call } from "./api.js";
 import { h } from "./dom.js";
 import { qualifier } from "./query.js";
 
@@ -36,6 +37,15 @@ export const refFilter = (ref) => qualifier("ref", ref || "HEAD");
 export function scopeOf(name) {
   const { parent, ref } = splitName(name);
   return ref ? `${qualifier("repo", parent)} ${refFilter(ref)}` : qualifier("repo", parent);
+}
+
+/**
+ * @param {string} repo a plain name
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<API.RefList>}
+ */
+export async function listRefs(repo, signal) {
+  return JSON.parse((await call(`refs?${new URLSearchParams({ repo })}`, { signal })).body);
 }
 
 const byVersion = new Intl.Collator("en", { numeric: true });

@@ -5,11 +5,11 @@ import { button, byId, count, fill, h, milliseconds } from "./dom.js";
 import { exporter } from "./export.js";
 import { filterPanel } from "./filters.js";
 import { retryView, searchURL } from "./links.js";
-import { coverageNotices, gapsOf, refusalNotice, signInLink } from "./notices.js";
+import { coverageNotices, gapsOf, notice, refusalNotice, signInLink } from "./notices.js";
 import { editOf, editQuery } from "./query.js";
 import { firstLines, reopen, resultCard } from "./result.js";
 import { suggestedResults } from "./suggested.js";
-import { fetchTotals, headline } from "./totals.js";
+import { countBy, fetchTotals, hasShrunk, headline } from "./totals.js";
 
 /** @typedef {import("./session.js").Session} Session */
 
@@ -118,6 +118,9 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   let cursor = "";
   /** @type {import("./totals.js").Totals} */
   let totals = {};
+  // The reader has lost a repository since the totals were counted, so later pages lack its files.
+  let lostSome = false;
+  const isWhole = () => gapsOf(coverage).length === 0 && !lostSome;
   const summary = h("h1", { role: "status" });
   const notices = h("div", { class: "notices" });
   const list = h("div", { class: "list typed" });
@@ -125,9 +128,9 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   const countLines = exporting.link("Count lines", "count-lines", "count");
 
   const showNumbers = () => {
-    const whole = gapsOf(coverage).length === 0;
+    const whole = isWhole();
     const total = totals.all && headline(totals.all);
-    const shown = cursor ? `first ${results.length} shown` : totals.all?.files !== results.length && `${results.length} distinct`;
+    const shown = cursor ? `first ${results.length} shown` : whole && totals.all?.files !== results.length && `${results.length} distinct`;
     const lines = cursor ? undefined : matchingLines(results);
     const notes = [
       besideSuggestion && "for the query as typed", total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),
@@ -148,18 +151,31 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
     results.push(...page.results);
     cursor = page.cursor;
     coverage = combine(coverage, page);
-    const whole = gapsOf(coverage).length === 0;
     list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, selectsRefs, webURLs: page.web_urls, exporting })));
     showNumbers();
-    fill(notices, ...coverageNotices(coverage, "search", retryView));
-    fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(whole, results.length, session));
+    fill(notices, lostSome && lossNotice(), ...coverageNotices(coverage, "search", retryView));
+    fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(isWhole(), results.length, session));
+  };
+
+  /**
+   * Drops the totals unless they still hold. A snapshot fixes the commits, but not what the reader may read.
+   * @param {AbortSignal} [signal]
+   */
+  const checkTotals = async (signal) => {
+    const before = totals.all;
+    if (!before) return;
+    const now = await countBy({ query: request.query, by: "repo", snapshot: first.snapshot }, signal);
+    lostSome = !!now && hasShrunk(now, before);
+    if (!now || lostSome) totals = {};
   };
 
   /** @type {(signal?: AbortSignal) => Promise<boolean>} */
   const loadPage = async (signal) => {
     const asked = { ...request, cursor };
     try {
-      show(await search(asked, signal), asked);
+      const page = await search(asked, signal);
+      if (!page.cursor) await checkTotals(signal);
+      show(page, asked);
       return true;
     } catch (error) {
       footer.querySelector(".notice")?.remove();
@@ -186,6 +202,9 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, countLines, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
+
+const lossNotice = () => notice("warning", "Some matches have gone",
+  "Since this search began, a repository was deleted, or you lost access to it. ", button("Search again", "link", retryView));
 
 /**
  * What any page lacks, the list lacks. Lag and oversized files are those of the first.

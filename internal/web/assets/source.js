@@ -26,6 +26,20 @@ export async function askAbout(source, endpoint, params, signal) {
 }
 
 /**
+ * Whether a snapshot has another commit of the file's repository than the one on the screen.
+ * @param {Source} source
+ * @param {string} snapshot
+ * @param {AbortSignal} signal
+ */
+export async function hasNewerCommit(source, snapshot, signal) {
+  if (snapshot === source.snapshot) return false;
+  const name = source.repo.split("/").map(encodeURIComponent).join("/");
+  /** @type {API.Repo} */
+  const repo = JSON.parse((await call(`repos/${name}?${new URLSearchParams({ snapshot })}`, { signal })).body);
+  return repo.indexed_commit !== source.commit;
+}
+
+/**
  * @param {unknown} error from askAbout
  * @param {() => unknown} retry
  */

@@ -19,6 +19,10 @@ export async function statusView({ signal }) {
     h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
     partly &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
+    status.outage && notice("warning", "Over half of the machines are down", "Nothing is rebuilt meanwhile. Start them, or run spur drain for those that are gone."),
+    !!shards.without_room && notice("warning", `No machine has room to rebuild ${count(shards.without_room, "shard")}`, "Add machines or disk."),
+    status.repairing > 0 && notice("info", `Writing new checkpoints for ${count(status.repairing, "damaged copy", "damaged copies")}`),
+    status.reindexing && notice("info", "Indexing an earlier release's data again", `${size(status.reindex_bytes)} is left.`),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
     !!status.stale && staleNotice(status.stale),
     !!status.lease && status.lease.seconds_left < status.lease.ttl_seconds / 2 && notice("warning",
@@ -45,7 +49,7 @@ export async function statusView({ signal }) {
     !!status.syncs && table("Syncs in trouble", "", ["Sync", "Source", "Stale", "Last report", "Errors"],
       status.syncs.map((sync) => [h("code", {}, sync.name), sync.source, `${number(sync.stale_repos)} of ${number(sync.repos)}`,
         new Date(sync.last_report).toLocaleString("en"),
-        h("div", {}, sync.error, ...sync.failing.map(({ repo, error }) => h("div", {}, `${repo}: ${error ?? "its check is overdue"}`)))])),
+        syncTrouble(sync)])),
     table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took", "Caller", "Work", "Slowest process"],
       (status.slow_queries ?? []).map(({ query, took_ms, caller, work }) =>
         [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms), caller, milliseconds(work.total_ms),
@@ -67,6 +71,12 @@ function splitProgress({ shards, done, seconds_left, waits_for }) {
   const progress = `${Math.floor(100 * done)}% is done, and ${count(shards, "shard is", "shards are")} splitting.`;
   if (waits_for) return `${progress} ${splitObstacles[waits_for]}`;
   return seconds_left > 0 ? `${progress} About ${duration(seconds_left)} is left.` : progress;
+}
+
+/** @param {NonNullable<API.Status["syncs"]>[number]} sync */
+function syncTrouble({ error, failing }) {
+  if (!error && failing.length === 0) return "It has stopped reporting. Check that spur sync runs.";
+  return h("div", {}, error, ...failing.map((failure) => h("div", {}, `${failure.repo}: ${failure.error ?? "its check is overdue"}`)));
 }
 
 /** @param {API.Status["machines"][number]} machine */

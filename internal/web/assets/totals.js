@@ -18,9 +18,9 @@ const retryTimeoutMS = 3000;
 /**
  * Resolves to nothing if the count fails or lacks shards. The page then says only what its results show.
  * @param {{query: string, by: string, snapshot: string}} request
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  */
-async function countBy(request, signal) {
+export async function countBy(request, signal) {
   /** @type {(timeout: number) => Promise<API.Count>} */
   const ask = async (timeout) => JSON.parse((await call("count", { method: "POST", json: { ...request, timeout_ms: timeout }, signal })).body);
   /** @param {unknown} error */
@@ -30,7 +30,7 @@ async function countBy(request, signal) {
     return ask(retryTimeoutMS);
   };
   const counted = await ask(timeoutMS).catch(askAgain).catch(() => undefined);
-  const usable = counted && (counted.files > 0 || request.by === "ref") && gapsOf(counted).every((reason) => ["groups", "oversized_files"].includes(reason));
+  const usable = counted && gapsOf(counted).every((reason) => ["groups", "oversized_files"].includes(reason));
   return usable ? counted : undefined;
 }
 
@@ -42,8 +42,11 @@ async function countBy(request, signal) {
  * @returns {Promise<Totals>}
  */
 export async function fetchTotals(queries, facets, snapshot, signal) {
-  /** @type {(counted: string | undefined, by: string) => Promise<API.Count | undefined> | undefined} */
-  const countIfAny = (counted, by) => (counted ? countBy({ query: counted, by, snapshot }, signal) : undefined);
+  /** @type {(query: string | undefined, by: string) => Promise<API.Count | undefined>} */
+  const countIfAny = async (query, by) => {
+    const counted = query ? await countBy({ query, by, snapshot }, signal) : undefined;
+    return counted?.files || by === "ref" ? counted : undefined;
+  };
   const [all, repo, lang, ref] = await Promise.all([
     countIfAny(queries.all, "repo"),
     countIfAny(facets.repo?.wider, "repo"),
@@ -52,6 +55,12 @@ export async function fetchTotals(queries, facets, snapshot, signal) {
   ]);
   return { all, repo, lang, ref };
 }
+
+/**
+ * Whether a count is surely below an earlier one.
+ * @type {(now: API.Tally, before: API.Tally) => boolean}
+ */
+export const hasShrunk = (now, before) => (now.high ?? now.files) < (before.low ?? before.files);
 
 /**
  * An estimate has two digits, since it is no better than that.
