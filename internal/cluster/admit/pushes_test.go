@@ -64,7 +64,7 @@ func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
 	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
 	require.InDelta(t, leastPushesPerCore, perSecond, 1)
 	require.Greater(t, heldBack, 700*time.Millisecond, "pushes first get the time to give way, and to end")
-	require.Less(t, heldBack, 1400*time.Millisecond)
+	require.LessOrEqual(t, heldBack, 1200*time.Millisecond)
 }
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {

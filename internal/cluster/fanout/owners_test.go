@@ -370,7 +370,7 @@ func TestAFaultyOwnerSoonCostsNothing(t *testing.T) {
 				strike(c, &c.gateways[1])
 				require.Less(t, slices.Max(c.traffic(t, 250*time.Millisecond)), 2*leastLatePart)
 				parts := c.gateways[1].parts.Load()
-				require.Less(t, slices.Max(c.traffic(t, 2*time.Second)), longestGap)
+				require.Less(t, slices.Max(c.traffic(t, 2*time.Second)), 10*time.Millisecond)
 				require.EqualValues(t, 2*time.Second/trialEvery, c.gateways[1].parts.Load()-parts)
 			})
 		})

@@ -297,7 +297,7 @@ func TestTheLayoutGoesBackWhenLostMachinesReturn(t *testing.T) {
 func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
 	seeds := uint64(5)
 	if tier.Stress() {
-		seeds = 40
+		seeds = 100
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
