@@ -20,15 +20,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // realGitea is a Gitea process with the organisation "acme".
 type realGitea struct{ *harness.Gitea }
 
 func startGitea(t *testing.T) (realGitea, orgSync) {
-	if _, err := exec.LookPath("gitea"); err != nil {
-		t.Skip("needs gitea on PATH")
-	}
+	tier.Program(t, "gitea")
 	s := newUser(t).site(t)
 	g := realGitea{harness.StartGitea(t, s.root.Path)}
 	readOnly := g.NewToken("--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository")

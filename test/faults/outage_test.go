@@ -18,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestTheObjectStoreIsDown(t *testing.T) {
@@ -249,7 +250,7 @@ func TestMachinesAreAddedAndDrained(t *testing.T) {
 func TestOnARealS3Server(t *testing.T) {
 	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
 	if endpoints == "" {
-		t.Skip("SPUR_TEST_S3_ENDPOINTS isn't set; .ci/with-garage starts a server and sets it")
+		tier.Lacks(t, "an S3 server, which .ci/with-garage starts")
 	}
 	shape := minimal(2, 2)
 	server := harness.NewS3(t)

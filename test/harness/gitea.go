@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // giteaConfig keeps Gitea to loopback, and gives two repositories a page.
@@ -53,9 +55,7 @@ type Gitea struct {
 
 // StartGitea runs Gitea in a folder, or skips the test if there is none on PATH.
 func StartGitea(t testing.TB, dir string) *Gitea {
-	if _, err := exec.LookPath("gitea"); err != nil {
-		t.Skip("needs gitea on PATH")
-	}
+	tier.Program(t, "gitea")
 	address := FreeAddress(t)
 	ip, port, _ := net.SplitHostPort(address)
 	require.NoError(t, os.MkdirAll(dir, 0o700))

@@ -16,6 +16,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // glewlwydConfig takes the address, the port, the work folder and the folder of the modules.
@@ -55,11 +57,7 @@ type Glewlwyd struct {
 
 // StartGlewlwyd runs Debian's build, or skips the test if that isn't on PATH.
 func StartGlewlwyd(t testing.TB) *Glewlwyd {
-	program, err := exec.LookPath("glewlwyd")
-	if err != nil {
-		t.Skip("needs glewlwyd on PATH")
-	}
-	program, err = filepath.EvalSymlinks(program)
+	program, err := filepath.EvalSymlinks(tier.Program(t, "glewlwyd"))
 	require.NoError(t, err)
 	usr, dir, address := filepath.Dir(filepath.Dir(program)), t.TempDir(), FreeAddress(t)
 	ip, port, _ := net.SplitHostPort(address)

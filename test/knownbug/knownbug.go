@@ -2,7 +2,7 @@
 //
 // Such a test runs in a process of its own, so a panic, a hang or a data race in it harms no other.
 // It is then skipped whatever came of it, and says whether the bug still shows. Every bug that has
-// such a test is in docs/known-issues.md.
+// such a test is among the README's known issues.
 package knownbug
 
 import (
@@ -73,7 +73,7 @@ func runApart(t *testing.T) (output string, err error) {
 	defer cancel()
 	test := exec.CommandContext(ctx, binary, "-test.v", "-test.run", strings.Join(levels, "/"),
 		"-test.parallel", flag.Lookup("test.parallel").Value.String())
-	test.Env = append(os.Environ(), strictVariable+"=1")
+	test.Env = append(os.Environ(), strictVariable+"=1", "SPUR_TEST_KEEP=") // An expected failure isn't worth its disks.
 	test.SysProcAttr = procattr.Child()
 	// A process that the test left behind may hold its output open.
 	test.WaitDelay = time.Second

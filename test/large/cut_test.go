@@ -20,6 +20,7 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // nginxConfig has a plain proxy_pass. With no temporary file, nginx reads an answer only as fast as its client does.
@@ -44,9 +45,7 @@ http {
 `
 
 func startNginx(t *testing.T, gateway string) (address string) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip("needs nginx on PATH")
-	}
+	tier.Program(t, "nginx")
 	dir, address := t.TempDir(), harness.FreeAddress(t)
 	config := filepath.Join(dir, "nginx.conf")
 	require.NoError(t, os.WriteFile(config, fmt.Appendf(nil, nginxConfig, address, gateway), 0o600))

@@ -20,10 +20,11 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestPromtoolPassesTheAlerts(t *testing.T) {
-	needs(t, "promtool")
+	tier.Program(t, "promtool")
 	for _, args := range [][]string{{"check", "config", deploy + "prometheus.yml"}, {"test", "rules", deploy + "alerts_test.yml"}} {
 		out, err := exec.CommandContext(t.Context(), "promtool", args...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
@@ -43,7 +44,7 @@ func TestEveryAlertIsMadeToFireInItsTests(t *testing.T) {
 }
 
 func TestAlertsAndDashboardOnRealMetrics(t *testing.T) {
-	needs(t, "prometheus")
+	tier.Program(t, "prometheus")
 	c := harness.Up(t, "--shards", "4", "--nodes", "2", "--replicas", "1")
 	startLoad(t, c)
 	p := startPrometheus(t, c)
@@ -82,7 +83,7 @@ func TestAlertsAndDashboardOnRealMetrics(t *testing.T) {
 }
 
 func TestAnEtcdMemberWithoutItsPeersRaisesAnAlert(t *testing.T) {
-	needs(t, "prometheus")
+	tier.Program(t, "prometheus")
 	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--replicas", "1", "--etcd-members", "3")
 	p := startPrometheus(t, c)
 	members := c.Processes("etcd")

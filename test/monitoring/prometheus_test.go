@@ -31,12 +31,6 @@ scrape_configs:
   - {job_name: spur, static_configs: [{targets: ["%s"]}]}
 `
 
-func needs(t *testing.T, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("needs %s on PATH", program)
-	}
-}
-
 // prometheus is a running server.
 type prometheus struct {
 	t   *testing.T

@@ -26,6 +26,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // server is the machine of docs/company.md, in a folder.
@@ -144,9 +145,7 @@ func (b *browser) search(spurURL string) string {
 
 // followPage returns once ann may read acme/api, of a Gitea that also has bob and acme/payroll.
 func followPage(t testing.TB) (_ *gitea, _ *server, sync *harness.Spawned) {
-	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("needs openssl on PATH")
-	}
+	tier.Program(t, "openssl")
 	g := startGitea(t)
 	g.addUsers("ann", "bob")
 	g.addOrg("acme", "boss", "private")

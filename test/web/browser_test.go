@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -23,16 +22,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func chromium(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skip("no Chromium on PATH")
-	return ""
+	return tier.Program(t, "chromium", "chromium-browser", "google-chrome")
 }
 
 // browserTemp returns a folder for what a killed browser leaves behind. It holds a socket, for which t.TempDir's path may be too long.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestSafe(t *testing.T) {
@@ -31,9 +32,7 @@ func TestSafeKeepsTheValueOfJSON(t *testing.T) {
 }
 
 func TestShellWordComesBackFromAShell(t *testing.T) {
-	if _, err := exec.LookPath("bash"); err != nil {
-		t.Skip("needs bash")
-	}
+	tier.Program(t, "bash")
 	for _, text := range []string{"", `a "b" $HOME !x \n *`, "don't `id`", "é\tx", "a\nb\x1b[2Ja'\\"} {
 		word := terminal.ShellWord(text)
 		require.Equal(t, word, terminal.Safe(word))

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/bench"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func file(blob, language, text string, tags ...Tag) *File {
@@ -68,10 +68,7 @@ func TestComparisonScoresTheFirstDefiningFile(t *testing.T) {
 }
 
 func TestJudgeKeepsOnlyDefinitions(t *testing.T) {
-	ctags, err := exec.LookPath("ctags-universal")
-	if err != nil {
-		t.Skip("needs Debian's universal-ctags")
-	}
+	ctags := tier.Program(t, "ctags-universal")
 	files, err := Judge(t.Context(), ctags, []bench.File{
 		{Path: "a.cc", Text: []byte("#include <x>\nint prototype();\nint global;\nint defined() { return 0; }\nTEST(a, b) { }\n")},
 		{Path: "notes.txt", Text: []byte("int prose() {}\n")},

@@ -54,7 +54,7 @@ func openDir(t *testing.T, path string) objstore.Store {
 
 func openRealS3(t testing.TB) objstore.Store {
 	if os.Getenv("SPUR_TEST_S3_ENDPOINTS") == "" {
-		t.Skip("needs an S3 server: run under .ci/with-garage")
+		tier.Lacks(t, "an S3 server, which .ci/with-garage starts")
 	}
 	store, err := objstore.OpenS3(objstore.S3Config{
 		Endpoints: strings.Split(os.Getenv("SPUR_TEST_S3_ENDPOINTS"), ","), Bucket: os.Getenv("SPUR_TEST_S3_BUCKET"), Region: "us-east-1",
