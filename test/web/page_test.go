@@ -284,7 +284,8 @@ func signIn(b *tab, c *harness.Cluster) {
 	b.typeInto("#token", token+"\r")
 	b.expectTexts("mark", "classified")
 	b.expectTexts(".user", "ada")
-	b.expect("document.cookie + Object.keys(localStorage) + sessionStorage.length", "session0")
+	b.expect("document.cookie + Object.keys(localStorage).sort() + sessionStorage.length", "session,signed-in0")
+	b.expect(`Object.keys(JSON.parse(localStorage["signed-in"]))`, "name,since")
 	require.NotContains(b.t, b.eval("localStorage.session"), token)
 
 	b.click("#account button")
