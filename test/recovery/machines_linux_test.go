@@ -28,10 +28,11 @@ type site struct {
 	machines         map[string]*harness.Spawned
 	admin            *contract.Client
 	shards, minNodes string
+	replicas         string
 }
 
 func newSite(t *testing.T, hosts int) *site {
-	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}, shards: "3", minNodes: "1"}
+	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}, shards: "3", replicas: "1", minNodes: "1"}
 	for range hosts {
 		host, _, _ := net.SplitHostPort(harness.FreeAddress(t))
 		s.hosts = append(s.hosts, host)
@@ -48,7 +49,7 @@ func (s *site) spawn(hosts ...string) {
 	for _, host := range hosts {
 		s.machines[host] = s.Spawn(host, "machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", s.store,
 			"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all,
-			"--shards", s.shards, "--replicas", "1", "--min-nodes", s.minNodes, "--restart-after", "200ms",
+			"--shards", s.shards, "--replicas", s.replicas, "--min-nodes", s.minNodes, "--restart-after", "200ms",
 			"--gateway", "--http", host+":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token"))
 	}
 }

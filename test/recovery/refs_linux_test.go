@@ -16,7 +16,7 @@ import (
 func TestRefsOutliveARecoveryABackupAndAMove(t *testing.T) {
 	t.Parallel()
 	const dev, v1, gone = "o/a:refs/heads/dev", "o/a:refs/tags/v1", "o/a:refs/heads/gone"
-	c := harness.Up(t, "--shards", "3", "--nodes", "1")
+	c := harness.Up(t, "--shards", "3", "--nodes", "2")
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "o/a", contract.Settings{Readers: []string{"user:ann"}}))
 	for _, name := range []string{"o/a", dev, v1, gone} {
 		push(t, c.Admin, name, "first")
@@ -46,7 +46,8 @@ func TestRefsOutliveARecoveryABackupAndAMove(t *testing.T) {
 	requireWhole(c.Admin, "restored")
 
 	require.NoError(t, c.Stop(syscall.SIGTERM))
-	s := newSite(t, 1)
+	s := newSite(t, 3)
+	s.replicas = "2"
 	succeed(t, "move", "--data", c.Dir, "--to", s.store)
 	s.start()
 	requireWhole(s.admin, "moved")

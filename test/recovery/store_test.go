@@ -192,9 +192,17 @@ func TestACopyWithAFileThatIsCutShortIsRefusedAndTheOriginalStillServes(t *testi
 	}
 	c.Launch() // It may answer searches until it has listed the copy.
 	harness.Eventually(t, "the catalog to refuse the copy", func(context.Context) error {
+		_, err := c.Admin.Push(t.Context(), commitOf("o/late", "one"))
+		require.Error(t, err, "a push was acknowledged into the copy")
 		log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 		if !regexp.MustCompile("refusing to start.*lacks the end of").Match(log) {
 			return errors.Join(err, errors.New("it hasn't said so"))
+		}
+		return nil
+	})
+	harness.Eventually(t, "the catalog to stop", func(ctx context.Context) error {
+		if c.Admin.Ready(ctx) == nil {
+			return errors.New("it goes on after its refusal")
 		}
 		return nil
 	})
