@@ -95,6 +95,8 @@ type Status struct {
 	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
 	LastBackup  time.Time `json:"last_backup,omitzero"`
 	BackupStale bool      `json:"backup_stale"`
+	// AuditFailing means that the gateway which answered couldn't write its last audit line, and so refuses reads.
+	AuditFailing bool `json:"audit_failing,omitzero"`
 	// Catalogs are the addresses of those that are up, and have caught up with the log.
 	Catalogs []string     `json:"catalogs"`
 	Etcd     []EtcdMember `json:"etcd"`

@@ -118,6 +118,8 @@ paths:
       responses:
         "200":
           description: The entries, in path order.
+          headers:
+            Spur-Snapshot: {required: true, schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -1322,6 +1324,7 @@ components:
         upgrade: {$ref: "#/components/schemas/Upgrade"}
         last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
+        audit_failing: {type: boolean, description: "The gateway that answered couldn't write its last audit line, and so refuses reads."}
         lag: {$ref: "#/components/schemas/Lag"}
         stale: {$ref: "#/components/schemas/Stale"}
         syncs: {type: array, items: {$ref: "#/components/schemas/Sync"}, description: "The first 100 syncs that fail or have stale repositories, each with its first 5 failures."}

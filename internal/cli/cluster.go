@@ -94,6 +94,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
 	}
+	if s.AuditFailing {
+		table.row("audit", "this gateway can't write its audit log, so it refuses all reads; its own log has the cause")
+	}
 	if s.BackupStale {
 		table.row("backup", "stale: the newest is from "+humanize.Time(s.LastBackup)+"; `spur backup` says why it fails")
 	} else if !s.LastBackup.IsZero() {

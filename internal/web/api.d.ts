@@ -190,6 +190,7 @@ declare namespace API {
     pending_pushes: number;
     last_backup?: string;
     backup_stale: boolean;
+    audit_failing?: boolean;
     outage: boolean;
     repairing: number;
     reindexing: boolean;

@@ -4,8 +4,8 @@
 
 **Cause.** The status didn't know of the audit log. The page showed only some of the fields that `spur status` does.
 
-**Fix.** The status has `audit_error`, which both show. The page also warns of an outage, a lack of room, repairs and indexing again, and says that a silent sync has stopped reporting.
+**Fix.** The status has `audit_failing`, which both show. The page also warns of an outage, a lack of room, repairs and indexing again, and says that a silent sync has stopped reporting.
 
 **Test.** `TestAPartIsNotTakenForTheWhole` and `TestTheStatusTellsOfAnUnwritableAuditLog`.
 
-**Cost.** `audit_error` is only that of the gateway that answers.
+**Cost.** `audit_failing` is only that of the gateway that answers.

@@ -12,25 +12,41 @@ import (
 	"github.com/spur-search/spur/test/knownbug"
 )
 
-func TestAPastedLogLineLeadsToItsSource(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a pasted log line with an unusual prefix gets no suggestion that finds its source")
+var loggers = []contract.File{
+	{Path: "server.c", Content: `serverLog(LL_NOTICE, "Server initialized");` + "\n"},
+	{Path: "driver.go", Content: `logrus.Debugf("Using graph driver %s", name)` + "\n"},
+}
+
+func openOnFiles(t *testing.T, files ...contract.File) *tab {
 	chromium(t)
 	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--replicas", "1")
-	push(t, c, "acme/logs", "c1", public,
-		contract.File{Path: "server.c", Content: `serverLog(LL_NOTICE, "Server initialized");` + "\n"},
-		contract.File{Path: "driver.go", Content: `logrus.Debugf("Using graph driver %s", name)` + "\n"})
-	b := newTab(t, c.URL)
+	push(t, c, "acme/logs", "c1", public, files...)
+	return newTab(t, c.URL)
+}
+
+// suggestedPaths returns the files that the page suggests for a pasted line.
+func (b *tab) suggestedPaths(line string) string {
+	b.open(search(line))
+	b.expectCount(".search", 1)
+	return b.eval(textsOf(".suggested .result h2 .path"))
+}
+
+func TestAPastedLogLineLeadsToItsSource(t *testing.T) {
+	t.Parallel()
+	b := openOnFiles(t, loggers...)
 	for line, source := range map[string]string{
-		"1:M 08 Jan 2027 10:11:12.345 * Server initialized": "server.c",
-		"DEBU[0000] Using graph driver btrfs":               "driver.go",
+		"1:M 08 Jan 2027 10:11:12.345 * Server initialized":   "server.c",
+		"Fri Jan  8 10:11:12 INFO Server initialized":         "server.c",
+		"DEBU[0000] Using graph driver btrfs":                 "driver.go",
+		"ERRO[2027-01-08T10:11:12Z] Using graph driver btrfs": "driver.go",
 	} {
-		b.open(search(line))
-		b.expectCount(".search", 1)
-		if link := b.eval(`document.querySelector(".suggestion a")?.href ?? ""`); link != "" {
-			b.navigate(link)
-			b.expectCount(".search .from", 1)
-		}
-		assert.Equal(t, source, b.eval(textsOf(".result h2 .path")), line)
+		assert.Equal(t, source, b.suggestedPaths(line), line)
 	}
+}
+
+func TestAPastedLogLineThatATestQuotesLeadsToItsSource(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the suggestion for a log line finds only the test that quotes its message")
+	b := openOnFiles(t, loggers[1], contract.File{Path: "driver_test.go", Content: `expectLog("Using graph driver btrfs")` + "\n"})
+	assert.Contains(t, b.suggestedPaths("12:00:01 DEBUG Using graph driver btrfs"), "driver.go")
 }

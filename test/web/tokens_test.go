@@ -48,3 +48,16 @@ func TestAUserMakesAndRevokesATokenOnItsPage(t *testing.T) {
 	}
 	require.NotContains(t, string(recorded), token)
 }
+
+func TestTheStatusTellsOfAnUnwritableAuditLog(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	c, b := startWithMock(t, "--audit-log", filepath.Join(folder, "audit.jsonl"))
+	b.searchAs(c.AdminToken)
+	require.NoError(t, os.Rename(folder, filepath.Join(t.TempDir(), "gone")))
+	b.open(search("classified"))
+	b.expectSays(".notice.error", "audit log can't be written")
+	b.open("/status")
+	b.expectSays(".notice.warning", "The audit log can't be written")
+	require.Contains(t, harness.Run(t, c.AdminToken, "status", "--server", c.URL).Stdout, "can't write its audit log")
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -74,6 +75,8 @@ type Log struct {
 	shares shares
 	// torn says that a write stopped in the middle of a line.
 	torn bool
+	// failing says that the last write failed. It isn't under mu, which a stalled disk holds.
+	failing atomic.Bool
 }
 
 // Open creates the file if need be, and fails if it can't be written.
@@ -100,6 +103,15 @@ func (l *Log) Write(entry *Entry) error {
 	line = append(line, '\n')
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	err = l.append(entry, line)
+	l.failing.Store(err != nil)
+	return err
+}
+
+// Failing reports whether the last line couldn't be written.
+func (l *Log) Failing() bool { return l.failing.Load() }
+
+func (l *Log) append(entry *Entry, line []byte) error {
 	if l.torn {
 		line = append([]byte{'\n'}, line...)
 	}

@@ -64,6 +64,7 @@ func (s *Server) status(c *call) error {
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
 		},
 	}
+	status.AuditFailing = s.cfg.Audit != nil && s.cfg.Audit.Failing()
 	status.Lease = describeLease(now.Mirrors.GetLease())
 	status.Replicas, status.Zones = int(now.Cluster.GetReplicas()), zonesOf(now)
 	status.Outage, status.NextEtcd = now.Outage, found.nextEtcd

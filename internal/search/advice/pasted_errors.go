@@ -12,9 +12,14 @@ import (
 // it. And each caller may wrap it in a layer of its own, as in "loading the cart: line 3: unknown item: x".
 
 const (
-	logStamp = `(?:\d+[/:-]\d[\d/:.,TZ+-]{3,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error))`
-	// logPrefix is a time or a level, with threads and loggers in brackets.
-	logPrefix = `\[?` + logStamp + `\]?:? +(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|-) +)*`
+	month = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+	// logTime may begin with a date in words, as in "08 Jan 2027" or "Fri Jan  8".
+	logTime = `(?:(?:[A-Z][a-z]{2},? )?(?:\d\d? ` + month + `|` + month + ` +\d\d?,?) (?:\d{4} )?)?\d+[/:-]\d[\d/:.,TZ+-]{3,}`
+	// logLevel is a word, or its first four letters with the time in brackets.
+	logLevel = `(?:TRAC|DEBU|INFO|WARN|ERRO|FATA|PANI)\[[^\]]*\]|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL`
+	logStamp = `(?:` + logTime + `|` + logLevel + `|(?:\w+\.)+\w+(?:Exception|Error))`
+	// logPrefix is a time or a level, with threads and loggers in brackets. Redis puts its process before the time, and a sign for the level after it.
+	logPrefix = `(?:\d+:[A-Z] )?\[?` + logStamp + `\]?:? +(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|[-*#.]) +)*`
 	// errorClass is known by its ending, or by the package before it.
 	errorClass = `(?:(?:\w+(?:\.|::|\\))+[A-Z]\w+|\w*(?:Error|Exception|Warning))`
 	// runtimePrefix is what runtimes, compilers and test runners print: a class, a severity, or a place in a file.
