@@ -134,7 +134,7 @@ Other testers took the clients and the operator's tools, which these recorders d
 ## The twelfth check
 
 This is the first check after d26cf91. It ran on three cores of a busy machine, while the changes landed. The tenth's recorder gained new faults and a check of `stale`, and its oracle was not loosened.
-In the table above, "in part" means that only some of a promise's clauses were tried, and that those held. Promises 20, 23, 37, 61 and 67 are broken by [known issues](../docs/known-issues.md), which it didn't run. Promise 43 was [given up](#promises-that-got-weaker).
+In the table above, "in part" means that only some of a promise's clauses were tried, and that those held. Promises 20, 23, 37, 61 and 67 are broken by [known issues](../README.md#known-issues), which it didn't run. Promise 43 was [given up](#promises-that-got-weaker).
 
 | What was tried | Commits | Seeds | Faults | Reads | Result |
 |---|---|---|---|---|---|
@@ -212,7 +212,7 @@ The recorder gained those operations as faults, pushes with settings, and two qu
 In a run with splits it no longer works out whether a gap under overlapping faults was needless. It still requires that every gap is counted.
 Of 242 errors that were planted in one such record it caught 234. The rest were counts and lists that were off by one. Overlapping writes can excuse those, but they weren't traced.
 
-In the table above, "in part" is as in the twelfth. The [known issues](../docs/known-issues.md) weren't run, and still break promises 20, 23, 37 and 61 in their cases.
+In the table above, "in part" is as in the twelfth. The [known issues](../README.md#known-issues) weren't run, and still break promises 20, 23, 37 and 61 in their cases.
 
 | What was tried | Commits | Seeds | Faults | Reads | Result |
 |---|---|---|---|---|---|
