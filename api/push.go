@@ -26,6 +26,8 @@ type PushHeader struct {
 	// Origin stands in for Source, and must then be the repository's in every field.
 	Origin   *Origin `json:"origin,omitzero"`
 	TakeOver bool    `json:"take_over,omitzero"`
+	// DropRefs deletes the repository's branches and tags in the same write, since they are of other code.
+	DropRefs bool `json:"drop_refs,omitzero"`
 	// Guess says that the sender isn't sure that these files belong in this repository. The
 	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
 	Guess bool `json:"guess,omitzero"`

@@ -16,6 +16,14 @@ type RepoSettings struct {
 	Origin *Origin `json:"origin,omitzero"`
 	// WebURL, too, is kept if it is nil.
 	WebURL *WebURL `json:"web_url,omitzero"`
+	RefFate
+}
+
+// RefFate says what a write of settings does with the repository's branches and tags. If there are
+// any, a write that changes the source to another repository's must set one of the two.
+type RefFate struct {
+	KeepRefs bool `json:"keep_refs,omitzero"`
+	DropRefs bool `json:"drop_refs,omitzero"`
 }
 
 // RepoPatch is the body of PATCH /api/v1/repos/{owner/name}. A nil field stays as it is.
@@ -29,6 +37,7 @@ type RepoPatch struct {
 	Source   *string   `json:"source,omitzero"`
 	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
+	RefFate
 }
 
 // Change is the answer to a write of a repository's settings, or of a team.

@@ -1771,8 +1771,11 @@ type SetRepo struct {
 	WebUrl *string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
 	// Drops the links if source replaces another, as a push does.
 	UnlinkOldSource bool `protobuf:"varint,90,opt,name=unlink_old_source,json=unlinkOldSource,proto3" json:"unlink_old_source,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 6: what becomes of the refs. If there are any, a change to another source needs one of these.
+	KeepRefs      bool `protobuf:"varint,240,opt,name=keep_refs,json=keepRefs,proto3" json:"keep_refs,omitempty"`
+	DropRefs      bool `protobuf:"varint,241,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRepo) Reset() {
@@ -1885,6 +1888,20 @@ func (x *SetRepo) GetWebUrl() string {
 func (x *SetRepo) GetUnlinkOldSource() bool {
 	if x != nil {
 		return x.UnlinkOldSource
+	}
+	return false
+}
+
+func (x *SetRepo) GetKeepRefs() bool {
+	if x != nil {
+		return x.KeepRefs
+	}
+	return false
+}
+
+func (x *SetRepo) GetDropRefs() bool {
+	if x != nil {
+		return x.DropRefs
 	}
 	return false
 }
@@ -2787,6 +2804,8 @@ type Accept struct {
 	Origin   *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
 	TakeOver bool    `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	Guess    bool    `protobuf:"varint,161,opt,name=guess,proto3" json:"guess,omitempty"`
+	// From format 6.
+	DropRefs bool `protobuf:"varint,240,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
 	// The settings of the repository, which the push must then create. It has no name or source of its own.
 	Settings *SetRepo `protobuf:"bytes,220,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Its operations add every file, and shards first drop all that they have of the repository.
@@ -2914,6 +2933,13 @@ func (x *Accept) GetTakeOver() bool {
 func (x *Accept) GetGuess() bool {
 	if x != nil {
 		return x.Guess
+	}
+	return false
+}
+
+func (x *Accept) GetDropRefs() bool {
+	if x != nil {
+		return x.DropRefs
 	}
 	return false
 }
@@ -6577,7 +6603,7 @@ const file_log_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xcd\x03\n" +
+	"\x04hint\x18\x03 \x01(\tR\x04hint\"\x89\x04\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -6590,7 +6616,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01\x12%\n" +
 	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x1c\n" +
 	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01\x12*\n" +
-	"\x11unlink_old_source\x18Z \x01(\bR\x0funlinkOldSourceB\t\n" +
+	"\x11unlink_old_source\x18Z \x01(\bR\x0funlinkOldSource\x12\x1c\n" +
+	"\tkeep_refs\x18\xf0\x01 \x01(\bR\bkeepRefs\x12\x1c\n" +
+	"\tdrop_refs\x18\xf1\x01 \x01(\bR\bdropRefsB\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -6673,7 +6701,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xc1\x04\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xdf\x04\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -6689,7 +6717,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x1b\n" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x15\n" +
-	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12*\n" +
+	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12\x1c\n" +
+	"\tdrop_refs\x18\xf0\x01 \x01(\bR\bdropRefs\x12*\n" +
 	"\bsettings\x18\xdc\x01 \x01(\v2\r.spur.SetRepoR\bsettings\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +

@@ -241,7 +241,7 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	}
 	// A refusal waits too, as it may tell of a change that searches don't see yet.
 	// The repeat of a take-over changes nothing itself, but vouches for the first.
-	changesSource := cmd.GetAccept().GetTakeOver() || (cmd.GetAccept() != nil && result.Version != 0)
+	changesSource := cmd.GetAccept().GetTakeOver() || cmd.GetAccept().GetDropRefs() || (cmd.GetAccept() != nil && result.Version != 0)
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
 		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })
@@ -258,6 +258,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	}
 	if refusal := r.checkRoom(cmd); refusal != nil {
 		return &wire.Result{Refusal: refusal}, nil
+	}
+	if err := r.checkRefFate(cmd); err != nil {
+		return nil, err
 	}
 	if err := r.checkStored(ctx, cmd); err != nil {
 		return nil, err

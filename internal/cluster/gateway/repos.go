@@ -158,7 +158,7 @@ func (s *Server) putRepo(c *call) error {
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
-		Origin: all.Origin, WebURL: all.WebURL,
+		Origin: all.Origin, WebURL: all.WebURL, RefFate: all.RefFate,
 	})
 }
 
@@ -168,7 +168,7 @@ func (s *Server) patchRepo(c *call) error {
 		return err
 	}
 	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
-	if c.who.Role == auth.Pusher && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin}) {
+	if c.who.Role == auth.Pusher && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin, RefFate: patch.RefFate}) {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
@@ -194,6 +194,10 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 	if err := limits.CheckOrigin(set.GetSource(), patch.Origin); err != nil {
 		return nil, err
 	}
+	if patch.KeepRefs && patch.DropRefs {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Give one of them.", `"keep_refs" and "drop_refs" contradict each other`)
+	}
+	set.KeepRefs, set.DropRefs = patch.KeepRefs, patch.DropRefs
 	if patch.Origin != nil {
 		set.Source, set.Origin = &patch.Origin.Place, state.EncodeOrigin(*patch.Origin)
 	}

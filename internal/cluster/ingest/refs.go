@@ -15,8 +15,8 @@ func checkTarget(header *api.PushHeader) error {
 		return err
 	}
 	parent, ref := api.SplitLongName(header.Repo)
-	if ref != "" && (header.Branch != "" || header.TakeOver || header.Settings != nil) {
-		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over" or "settings"`)
+	if ref != "" && (header.Branch != "" || header.TakeOver || header.DropRefs || header.Settings != nil) {
+		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over", "drop_refs" or "settings"`)
 	}
 	if header.Branch == "" {
 		return nil

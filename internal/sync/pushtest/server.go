@@ -274,9 +274,12 @@ func (r *repo) change(body *json.Decoder) error {
 		*api.Repo
 		Source *string     `json:"source"`
 		Origin *api.Origin `json:"origin"`
+		api.RefFate
 	}{Repo: &r.Repo}
 	err := body.Decode(&given)
 	switch {
+	case given.Origin != nil && r.Source != "" && !given.Origin.IsSame(r.Origin) && len(r.refs) > 0 && !given.KeepRefs:
+		return errInvalid
 	case given.Origin != nil:
 		r.Source, r.Origin = given.Origin.Place, *given.Origin
 	case given.Source != nil && *given.Source != r.Source:
@@ -311,8 +314,8 @@ func (s *Server) exportPaths(w http.ResponseWriter, r *http.Request) {
 	var req api.ExportRequest
 	_ = json.NewDecoder(r.Body).Decode(&req)
 	name := strings.TrimPrefix(req.Query, "repo:")
-	for path := range s.Files(name) {
-		_ = api.Encode(w, api.ExportFile{Repo: name, Commit: s.Repo(name).IndexedCommit, Path: path})
+	for path, content := range s.Files(name) {
+		_ = api.Encode(w, api.ExportFile{Repo: name, Commit: s.Repo(name).IndexedCommit, Path: path, Blob: idOf(content)})
 	}
 	_ = api.Encode(w, api.ExportDone{Done: true})
 }
@@ -392,9 +395,12 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 		}
 		if next.Source != "" && next.Source != origin.Place {
-			next.WebURL, next.refs = "", nil
+			next.WebURL, next.Branch, next.refs = "", "", nil
 		}
 		next.Source, next.Origin = origin.Place, *origin
+	}
+	if header.DropRefs {
+		next.refs = nil
 	}
 	if refusal := s.commit(&next, header, body); refusal != nil {
 		return nil, refusal
@@ -432,7 +438,7 @@ func (s *Server) commit(next *repo, header api.PushHeader, body *json.Decoder) *
 		return errInvalid
 	}
 	next.AcknowledgedCommit, next.IndexedCommit = header.Commit, header.Commit
-	next.Branch = header.Branch
+	next.Branch = cmp.Or(header.Branch, next.Branch)
 	return nil
 }
 

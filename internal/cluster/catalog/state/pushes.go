@@ -295,8 +295,11 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 	if err := CheckSource(repo, c); err != nil {
 		return err
 	}
+	hadRefs := t.dropOldSource(repo, c)
+	if hadRefs {
+		result.Version = repo.Version // So the answer waits until searches no longer see them.
+	}
 	if changesSource(repo, c) {
-		t.dropOldSource(repo, c)
 		takeSource(repo, c)
 		repo.Version = t.version()
 		result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch

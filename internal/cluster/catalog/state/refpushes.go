@@ -94,11 +94,3 @@ func (t *txn) notePush(repo *wire.Repo, stamp uint64) {
 		t.put(refTotalsKey(repo.Parent), totals)
 	}
 }
-
-// dropOldSource removes what a repository has of its source, if a push takes it over for another. Its refs would keep the old code.
-func (t *txn) dropOldSource(repo *wire.Repo, c *wire.Accept) {
-	if movesSource(repo, c) {
-		unlinkOldSource(repo, c)
-		t.deleteRefs(repo, t.refs(repo.Id)...)
-	}
-}

@@ -179,7 +179,7 @@ func (v *View) refsChangedBy(cmd *wire.Command) int {
 		name = cmd.GetSetRepo().Name
 	case cmd.GetDeleteRepo() != nil:
 		name = cmd.GetDeleteRepo().Name
-	case cmd.GetAccept().GetTakeOver():
+	case cmd.GetAccept().GetTakeOver(), cmd.GetAccept().GetDropRefs():
 		name = cmd.GetAccept().Name
 	default:
 		return 0

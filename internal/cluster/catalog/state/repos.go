@@ -93,6 +93,9 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	if err != nil {
 		return err
 	}
+	if c.DropRefs && t.HasFormat(refFateFormat) {
+		t.deleteRefs(repo, t.refs(repo.Id)...)
+	}
 	refs := t.refs(repo.Id)
 	if addsReaders(repo, c) {
 		t.beginEmbargoes(append(refs, repo), t.meta.Epoch) // At another epoch the same list may have stood for other people.
@@ -126,6 +129,9 @@ func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Rep
 		return nil, t.refuseAbsent(c.Name)
 	}
 	if err := checkPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
+		return nil, err
+	}
+	if err := t.checkSaysFate(repo, c); err != nil && t.HasFormat(refFateFormat) {
 		return nil, err
 	}
 	if c.NewName != nil {

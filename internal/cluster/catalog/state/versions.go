@@ -65,7 +65,7 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
 		c := kind.Accept
-		wouldDeleteRef := c.TakeOver && t.refPushedAfter(c.Name, since) && movesSource(t.repoNamed(c.Name), c)
+		wouldDeleteRef := (c.TakeOver || c.DropRefs && t.HasFormat(refFateFormat)) && t.refPushedAfter(c.Name, since) && t.dropsRefs(t.repoNamed(c.Name), c)
 		return t.wouldChange(c) && (wouldDeleteRef || t.writtenAfter(c.Name, since, true))
 	}
 	return false

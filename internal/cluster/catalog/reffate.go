@@ -1,0 +1,19 @@
+package catalog
+
+import (
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkRefFate is state.View.CheckRefFate, which an ordinary push is spared.
+func (r *replica) checkRefFate(cmd *wire.Command) error {
+	if cmd.GetSetRepo() == nil && !cmd.GetAccept().GetDropRefs() {
+		return nil
+	}
+	return r.read(func(v *state.View) error {
+		if refusal := v.CheckRefFate(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
+			return refusal
+		}
+		return nil
+	})
+}

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A repository's refs are of its source. So they go in the very write that gives it other code: no
+// failure between two writes can leave the old refs to new readers, or the old code without its refs.
+
+// refFateFormat is the first in which a command says what becomes of the refs.
+const refFateFormat = 6
+
+// CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
+// The leader asks this before the log, in any format. From refFateFormat, the fold asks again.
+func (v *View) CheckRefFate(cmd *wire.Command) *api.Error {
+	drops := cmd.GetAccept().GetDropRefs() || cmd.GetSetRepo().GetDropRefs()
+	if drops && !v.HasFormat(refFateFormat) {
+		return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish', or first remove each ref with 'spur repo delete'.",
+			"until its upgrade is finished, this cluster can't drop a repository's refs as its code is replaced")
+	}
+	if set := cmd.GetSetRepo(); set != nil && set.Source != nil {
+		return v.checkSaysFate(v.repoNamed(set.Name), set)
+	}
+	return nil
+}
+
+// checkSaysFate lets a rename on the host pass. repo may be nil.
+func (v *View) checkSaysFate(repo *wire.Repo, c *wire.SetRepo) *api.Error {
+	if c.Source == nil || c.KeepRefs || c.DropRefs || repo.GetSource() == "" || v.refTotals(repo.Id).Refs == 0 {
+		return nil
+	}
+	if OriginOf(repo).IsSame(OriginOf(c)) {
+		return nil
+	}
+	return api.Errorf(api.CodeOtherSource, `Add "keep_refs": true if the same project has moved, or "drop_refs": true if it is another.`,
+		"%s has branches or tags from %q", repo.Name, repo.Source)
+}
+
+// dropsRefs reports a push that says so, or that takes the repository over for another source.
+func (v *View) dropsRefs(repo *wire.Repo, c *wire.Accept) bool {
+	return movesSource(repo, c) || (c.DropRefs && v.HasFormat(refFateFormat))
+}
+
+// dropOldSource removes what a repository has of the code that a push replaces. It reports whether that included refs.
+func (t *txn) dropOldSource(repo *wire.Repo, c *wire.Accept) (hadRefs bool) {
+	unlinkOldSource(repo, c)
+	if !t.dropsRefs(repo, c) {
+		return false
+	}
+	refs := t.refs(repo.Id)
+	t.deleteRefs(repo, refs...)
+	return len(refs) > 0
+}
