@@ -23,6 +23,7 @@ type pushFlags struct {
 	repo               string
 	public, wait, json bool
 	refs               gitpush.Selection
+	fate               api.RefFate
 }
 
 func pushCommand() *cobra.Command {
@@ -46,6 +47,10 @@ needs --repo, unless PATH shares history with its indexed commit.`,
 	}
 	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
 	p.refs.AddFlags(cmd.Flags())
+	// Both are off, since a push mostly proves which is right. Give one when a refusal asks for it. See journal/doubt-never-deletes.md.
+	cmd.Flags().BoolVar(&p.fate.KeepRefs, "keep-refs", false, "PATH is the same project as before, so keep the branches and tags that are indexed")
+	cmd.Flags().BoolVar(&p.fate.DropRefs, "drop-refs", false, "PATH is another project now, so delete the indexed branches and tags as it lands")
+	cmd.MarkFlagsMutuallyExclusive("keep-refs", "drop-refs")
 	// It lets anyone search the code. It is off so that nothing is published by mistake. Turn it on for code that is public anyway. There is no
 	// gain to measure. See journal/sync-compares.md.
 	cmd.Flags().BoolVar(&p.public, "public", false, "let anyone read it; --public=false makes it private; other settings stay")
@@ -58,10 +63,13 @@ needs --repo, unless PATH shares history with its indexed commit.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	options := gitpush.Options{Refs: p.refs, Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	options := gitpush.Options{Refs: p.refs, RefFate: p.fate, Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	found, err := p.find(cmd.Context(), c, paths, options)
 	if err != nil {
 		return err
+	}
+	if p.fate != (api.RefFate{}) && len(found.Sources) > 1 {
+		return errors.New("--keep-refs and --drop-refs speak of one repository, so give its own PATH, or its name with --repo")
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	var status error
@@ -84,7 +92,8 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		if err == nil && closes {
 			status = cmp.Or(closeUnreached(cmd, c, found.OtherNames(source)), status)
 		}
-		if err == nil {
+		// What has landed is told even if a later part has failed.
+		if result.Repo != "" {
 			for _, line := range source.Omissions() {
 				notef(cmd.ErrOrStderr(), "%s", line)
 			}
@@ -95,7 +104,7 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 				notef(cmd.ErrOrStderr(), "Nothing in %q matches %s. Only a clone's own branches count, and not those of its remotes.\n",
 					source.Path, english.WordSeries(result.Unmatched, "or"))
 			}
-			err = p.print(cmd, result)
+			err = cmp.Or(err, p.print(cmd, result))
 		}
 		if err != nil && cmd.Context().Err() == nil {
 			report(cmd, fmt.Errorf("%s: %w", source.Name, err))

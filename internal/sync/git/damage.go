@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/api"
 )
 
 // CheckRefs finds the damage that git passes over as if those branches had never been there. It is for a repository whose HEAD names no branch.
 func (r Repo) CheckRefs(ctx context.Context) error {
-	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
+	common, err := r.CommonDir(ctx)
 	if err != nil {
 		return err
 	}
@@ -26,7 +28,7 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 
 // CheckBranchesAndTags is CheckRefs for a listing of both, whatever HEAD names.
 func (r Repo) CheckBranchesAndTags(ctx context.Context) error {
-	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
+	common, err := r.CommonDir(ctx)
 	if err != nil {
 		return err
 	}
@@ -40,8 +42,10 @@ func (r Repo) CheckBranchesAndTags(ctx context.Context) error {
 func checkLoose(common string, folders ...string) error {
 	refs := filepath.Join(common, "refs") + string(filepath.Separator)
 	return filepath.WalkDir(refs, func(path string, entry fs.DirEntry, err error) error {
-		folder, _, _ := strings.Cut(strings.TrimPrefix(path, refs), string(filepath.Separator))
-		if err == nil && !entry.IsDir() && slices.Contains(folders, folder) && !strings.HasSuffix(path, ".lock") {
+		folder, name, _ := strings.Cut(strings.TrimPrefix(path, refs), string(filepath.Separator))
+		// Git reads no file whose name can't be a ref's: a lock, a .DS_Store, or the stub that a reftable leaves as refs/heads.
+		isRef := slices.Contains(folders, folder) && api.CheckRef(api.BranchPrefix+name) == nil
+		if err == nil && !entry.IsDir() && isRef {
 			err = checkRef(path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -136,16 +136,13 @@ func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
 	if err != nil {
 		return ""
 	}
-	// Unlike the file, `git reflog` doesn't say which commit an entry replaced.
-	reflog, err := r.readFile(ctx, "logs/HEAD")
+	moves, err := r.Moves(ctx)
 	if err != nil {
 		return ""
 	}
-	for _, entry := range slices.Backward(strings.Split(reflog, "\n")) {
-		header, action, _ := strings.Cut(entry, "\t")
-		before, after, _ := strings.Cut(header, " ")
-		if strings.HasPrefix(after, root) && strings.HasPrefix(action, "commit (amend):") {
-			root = before
+	for _, move := range moves {
+		if move.Ref == "HEAD" && move.Commit == root && move.IsAmend() {
+			root = move.Before
 		}
 	}
 	return root
@@ -159,6 +156,11 @@ func (r Repo) readFile(ctx context.Context, name string) (string, error) {
 	}
 	content, err := os.ReadFile(path)
 	return string(content), err
+}
+
+// CommonDir returns the git directory that all of the repository's work trees share.
+func (r Repo) CommonDir(ctx context.Context) (string, error) {
+	return r.Run(ctx, "rev-parse", "--git-common-dir")
 }
 
 // IsShallow reports a repository that lacks the start of its history.

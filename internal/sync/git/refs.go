@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// HighestFirst has for-each-ref and ls-remote list v1.10 before v1.9.
-const HighestFirst = "--sort=-version:refname"
-
 // peeled follows a name or an id, and stands for what lies behind all its tags.
 const peeled = "^{}"
 
@@ -21,10 +18,10 @@ type Object struct {
 	IsCommit bool
 }
 
-// Refs lists the wanted branches and tags that stand for commits, in the order of HighestFirst.
+// Refs lists the wanted branches and tags that stand for commits, the highest version first.
 // It fails if the repository may have lost one through damage, which git would pass over.
 func (r Repo) Refs(ctx context.Context, wanted func(name string) bool) ([]Ref, error) {
-	listing, err := r.Run(ctx, "for-each-ref", HighestFirst, "--format=%(objectname) %(refname)", "refs/heads", "refs/tags")
+	listing, err := r.Run(ctx, "for-each-ref", "--format=%(objectname) %(refname)", "refs/heads", "refs/tags")
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +45,7 @@ func (r Repo) Refs(ctx context.Context, wanted func(name string) bool) ([]Ref, e
 	return refs, nil
 }
 
-// ParseListing reads lines of an object id and a name, in their order. Where ls-remote gives what lies behind
+// ParseListing reads lines of an object id and a name, and puts the highest version first. Where ls-remote gives what lies behind
 // a tag, that takes the tag's place. No listing tells a commit from a tree or a blob: see ObjectsOf.
 func ParseListing(listing string, wanted func(name string) bool) []Ref {
 	ids := ParseRefs(listing)
@@ -64,6 +61,7 @@ func ParseListing(listing string, wanted func(name string) bool) []Ref {
 		}
 		refs = append(refs, ref)
 	}
+	sortHighestFirst(refs)
 	return refs
 }
 

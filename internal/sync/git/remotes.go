@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"strconv"
 	"strings"
 )
 
@@ -48,19 +47,24 @@ type Tips struct {
 	Commits, Remotes []string
 }
 
-// CountBeyond counts the commits in head's history that aren't in that of the tips. It passes over a tip that is gone.
-func (r Repo) CountBeyond(ctx context.Context, head string, tips Tips) (int, error) {
-	args := []string{"rev-list", "--count", head, "--ignore-missing", "--stdin", "--not"}
+// Beyond returns the commits in head's history that aren't in that of the tips. It passes over a tip that is gone.
+func (r Repo) Beyond(ctx context.Context, head string, tips Tips) ([]string, error) {
+	args := []string{"rev-list", head, "--ignore-missing", "--stdin", "--not"}
 	for _, remote := range tips.Remotes {
 		args = append(args, "--remotes="+remote)
 	}
 	var excluded strings.Builder
 	for _, commit := range tips.Commits {
-		excluded.WriteString("^" + commit + "\n")
+		if IsID(commit) {
+			excluded.WriteString("^" + commit + "\n")
+		}
 	}
-	count, err := r.RunWithInput(ctx, excluded.String(), append(args, "--")...)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(count)
+	commits, err := r.RunWithInput(ctx, excluded.String(), append(args, "--")...)
+	return strings.Fields(commits), err
+}
+
+// IsNarrow reports a clone that was made to lack part of its remote: old commits, or other branches.
+func (r Repo) IsNarrow(ctx context.Context) bool {
+	refspecs, err := r.Run(ctx, "config", "--get-regexp", `^remote\..*\.fetch$`) // It fails if there are none.
+	return (err == nil && !strings.Contains(refspecs, "*")) || r.IsShallow(ctx)
 }

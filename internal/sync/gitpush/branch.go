@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -31,20 +32,28 @@ func (s *Source) isWorkTree() bool {
 	return isGit && local.repo.Dir != s.Path
 }
 
-// branchName is the name that the server is given for the default branch, or "" if it has none that the server would take.
-func (p *pusher) branchName() string {
+// detached is git's own name for a commit that is on no branch. A push that gives no name would keep the last.
+const detached = "HEAD"
+
+// nameOfBranch returns what the server should call the default branch at a commit. A name belongs to its commit.
+func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string) string {
 	name, isBranch := strings.CutPrefix(p.defaultBranch, api.BranchPrefix)
-	if !isBranch || api.CheckRef(p.defaultBranch) != nil {
-		return ""
+	switch {
+	case isBranch && api.CheckRef(p.defaultBranch) == nil:
+		return name
+	case repo.Branch == "", commit == repo.AcknowledgedCommit, p.source.hasBranchAt(ctx, repo.Branch, commit):
+		return repo.Branch
 	}
-	return name
+	return detached
 }
 
-// needsBranchName reports a repository that has the commit under another branch's name. If it has it under none, that
-// is worth a push only beside refs. Otherwise the first pass after an upgrade would push to every repository.
-func (p *pusher) needsBranchName(repo *api.Repo) bool {
-	name := p.branchName()
-	return name != "" && name != repo.Branch && (repo.Branch != "" || !p.options.Refs.IsEmpty())
+// hasBranchAt allows for CI, which checks out a branch's commit and not the branch.
+func (s *Source) hasBranchAt(ctx context.Context, name, commit string) bool {
+	clone, isFolder := s.folderClone()
+	return isFolder && slices.ContainsFunc([]string{api.BranchPrefix, "refs/remotes/origin/"}, func(prefix string) bool {
+		tip, err := clone.Run(ctx, "show-ref", "--verify", "--hash", prefix+name)
+		return err == nil && tip == commit
+	})
 }
 
 func noteOfBranch(ref string) string {

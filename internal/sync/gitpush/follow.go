@@ -46,7 +46,7 @@ type FollowConfig struct {
 
 // Follow indexes the paths, and then pushes new commits, changed folders and
 // new repositories under them until ctx ends. It deletes no repository, and names
-// none, so of a plain folder that others can read it follows only the deletions. It fails only
+// none, so of a plain folder that others can read it only withdraws the old text. It fails only
 // if Discover does at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
 	f := follower{FollowConfig: config, now: time.Now}
@@ -67,7 +67,7 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 	changed := f.changed(ctx)
 	pause = max(followEvery, idleShare*f.now().Sub(began))
 	f.push(ctx, changed)
-	f.withdrawDeleted(ctx)
+	f.withdrawOutdated(ctx)
 	f.reportStopped(ctx)
 	return pause
 }
@@ -117,8 +117,22 @@ func (f *follower) start(ctx context.Context) error {
 		return err
 	}
 	_ = found.findUnreached(ctx, f.Client) // If the server is away, the pushes say so.
+	f.recallLeftOut(found)
 	f.first(ctx, found)
 	return nil
+}
+
+// recallLeftOut goes on calling stale what an earlier run did, and adds the clones that have lost their .git since.
+func (f *follower) recallLeftOut(found Found) {
+	for _, u := range found.Unreached {
+		hasLostGit := u.Repo.Sync == "" && LastCommit(&u.Repo) != "" && !isRepo(u.Path)
+		source, err := Open(u.Path)
+		if err == nil && (u.Repo.Sync == followerSync || hasLostGit) {
+			source.Name = u.Repo.Name
+			f.known[source.Path] = &followed{source: source, pushed: u.Repo.AcknowledgedCommit}
+		}
+	}
+	f.noteMissed(found.places())
 }
 
 func (f *follower) push(ctx context.Context, sources []*Source) {

@@ -19,7 +19,7 @@ import (
 // A clone belongs to the project at its own remote. The server keeps a hash of that as Notes.Remote, and
 // changes it only along with the files, or when the repository is named. So a fork that is cloned in the
 // project's place has another note, even if it first came at the very commit that is indexed.
-// A fork can also be fetched into the project's own clone. Its commits then show as those of another remote.
+// A fork can also be fetched into the project's own clone. See provenance for that.
 type remotes map[string]string
 
 // own returns the place of the remote named origin, or else of the first by name. It is "" if there is none.
@@ -52,84 +52,100 @@ func placeOfURL(remote string) string {
 // folderClone returns the git repository of a source that is a folder. A mirror's clone of a URL isn't one.
 func (s *Source) folderClone() (clone git.Repo, ok bool) {
 	tree, isGit := s.tree.(gitTree)
-	return tree.repo, isGit && FolderOf(s.Origin.Place) != ""
+	return tree.repo, isGit && s.Branch == nil
 }
 
 // remoteNote returns a source's Notes.Remote, which is "" for a mirror.
 func (s *Source) remoteNote(ctx context.Context) (string, error) {
 	if plain, isPlain := s.tree.(*folder); isPlain {
-		return plain.note(), nil
+		return noteOfFolder(plain.root), nil
 	}
 	clone, ok := s.folderClone()
 	if !ok {
 		return "", nil
 	}
 	urls, err := clone.Remotes(ctx)
-	return remotes(urls).note(), err
+	if err != nil || len(urls) > 0 || !s.isWorkTree() {
+		return remotes(urls).note(), err
+	}
+	// To have no remote is no sign of a project. Such a work tree is only itself, and no copy passes for it.
+	return noteOfClone(ctx, clone), nil
 }
+
+// noteOfFolder tells a folder from any other that takes its path. It is "" if the file system can't, since inodes alone are reused.
+func noteOfFolder(dir string) string {
+	inode, made, err := birthOf(dir)
+	if err != nil || made.Unix() <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, inode, made.UnixNano())))
+}
+
+// noteOfClone is the same for all of a clone's work trees, wherever it is moved on its disk.
+func noteOfClone(ctx context.Context, clone git.Repo) string {
+	common, _ := clone.CommonDir(ctx) // Without it there is no note, which proves nothing.
+	return noteOfFolder(common)
+}
+
+// namesNoProject reports the notes that tell nothing: none at all, or that there was no remote.
+func namesNoProject(note string) bool { return note == "" || note == remotes{}.note() }
 
 // remoteNoteAfter returns the note that repo should have once it holds the commit.
 func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit string) (string, error) {
+	noted := repo.Origin.Remote
+	if p.source.Branch != nil && repo.Origin.Place == p.source.Origin.Place {
+		return noted, nil // A mirror's clone knows nothing of the folder, from which a hook may push too.
+	}
 	keepsFiles := commit == repo.AcknowledgedCommit || (commit == "" && IsBlank(repo))
 	isNamed := p.source.TakeOver || repo.Origin.Place == p.source.Replaces
-	if keepsFiles && !isNamed && repo.Origin.Remote != "" {
-		return repo.Origin.Remote, nil
+	if !keepsFiles || isNamed || !p.source.IsGit() {
+		return p.source.remoteNote(ctx)
 	}
-	return p.source.remoteNote(ctx)
+	if namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "" {
+		return p.source.remoteNote(ctx)
+	}
+	return noted, nil
 }
 
-// WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if nothing suggests that.
-func (s *Source) WhyFork(ctx context.Context, repo *api.Repo, commit string) string {
-	clone, ok := s.folderClone()
-	if !ok {
+// whyOtherClone says why the source may be no clone of the project that repo came from. It returns "" if it is proved to be one.
+func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
+	clone, isFolder := s.folderClone()
+	if !isFolder {
 		return ""
 	}
-	urls, err := clone.Remotes(ctx)
-	if err != nil {
-		return "has remotes that can't be read"
-	}
-	if noted := repo.Origin.Remote; noted != "" && noted != remotes(urls).note() {
-		return "has another remote than it had, so it may be a fork"
-	}
-	// A bare repository is the project itself, and a host fetches forks into it to merge them.
-	if commit == "" || commit == LastCommit(repo) || clone.Dir == s.Path {
-		return ""
-	}
-	switch isForeign, err := hasForeignCommits(ctx, clone, urls, commit, LastCommit(repo)); {
+	noted := repo.Origin.Remote
+	note, err := s.remoteNote(ctx)
+	switch {
 	case err != nil:
-		return "has fetched branches that can't be read"
-	case isForeign:
-		return "has commits that came from another remote than its own, which may be a fork"
+		return "has remotes that can't be read"
+	case noted != "" && noted == note:
+		return ""
+	case !namesNoProject(noted), noted != "" && hasRemote(ctx, clone):
+		return "is a copy, or has another remote than it had, so it may be a fork"
+	case LastCommit(repo) == "", note == remotes{}.note(), hasStoodAt(ctx, clone, LastCommit(repo)):
+		return ""
 	}
-	return ""
+	return "isn't known to be the clone that was pushed, so it may be a fork"
 }
 
-// hasForeignCommits reports whether head adds a commit to the indexed one that another remote has, and the clone's own lacks.
-func hasForeignCommits(ctx context.Context, clone git.Repo, urls remotes, head, indexed string) (bool, error) {
-	fetched, err := clone.LastFetched(ctx)
-	if err != nil {
-		return false, err
+func hasRemote(ctx context.Context, clone git.Repo) bool {
+	urls, err := clone.Remotes(ctx)
+	return err != nil || len(urls) > 0
+}
+
+// hasStoodAt reports a clone that can have pushed a commit. That stands in for a note that names no project.
+func hasStoodAt(ctx context.Context, clone git.Repo, commit string) bool {
+	if head, err := clone.Head(ctx); err == nil && head == commit {
+		return true
 	}
-	own, all := git.Tips{Commits: []string{indexed}}, git.Tips{Commits: []string{indexed}}
-	for name, remote := range urls {
-		all.Remotes = append(all.Remotes, name)
-		if placeOfURL(remote) == urls.own() {
-			own.Remotes = append(own.Remotes, name)
-		}
+	moves, _ := clone.Moves(ctx) // A reflog that can't be read proves nothing.
+	return slices.ContainsFunc(moves, func(move git.Move) bool { return move.Commit == commit })
+}
+
+// WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if it is proved to be the project's own.
+func (s *Source) WhyFork(ctx context.Context, repo *api.Repo, commit string) string {
+	if why := s.whyOtherClone(ctx, repo); why != "" {
+		return why
 	}
-	for remote, commits := range fetched {
-		all.Commits = append(all.Commits, commits...)
-		if placeOfURL(remote) == urls.own() {
-			own.Commits = append(own.Commits, commits...)
-		}
-	}
-	if len(own.Remotes) == len(all.Remotes) && len(own.Commits) == len(all.Commits) {
-		return false, nil
-	}
-	notOwn, err := clone.CountBeyond(ctx, head, own)
-	if err != nil {
-		return false, err
-	}
-	madeHere, err := clone.CountBeyond(ctx, head, all)
-	return notOwn > madeHere, err
+	return s.whyForeign(ctx, commit, LastCommit(repo))
 }

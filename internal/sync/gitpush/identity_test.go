@@ -82,6 +82,9 @@ func TestAPlainFolderKeepsAPrivateRepositoryWithoutItsSource(t *testing.T) {
 		if hasNewMachineName {
 			earlier = "file://before" + gitpush.FolderOf(gitpush.LocalPlace(dir.Path))
 		}
+		if hasNewMachineName {
+			s.Patch("o/r", api.RepoPatch{Origin: &api.Origin{Place: earlier, Notes: s.Repo("o/r").Origin.Notes}})
+		}
 		setSource(t, s, "o/r", earlier)
 		dir.Write(files{"a": "2"})
 		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path))
@@ -94,6 +97,17 @@ func TestAPlainFolderKeepsAPrivateRepositoryWithoutItsSource(t *testing.T) {
 		require.Equal(t, refused, pushUnnamed(t, s, dir.Path))
 		require.Equal(t, earlier, s.Repo("o/r").Source)
 	}
+}
+
+func TestAnotherMachinesFolderMustHaveMostOfTheFiles(t *testing.T) {
+	s, dir := pushedFolder(t)
+	setSource(t, s, "o/r", "file://alpha"+gitpush.FolderOf(gitpush.LocalPlace(dir.Path)))
+	dir.Write(files{"a": "beta's", "b": "2"})
+	require.Equal(t, refused, pushUnnamed(t, s, dir.Path))
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+
+	dir.Write(files{"a": "1"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, dir.Path))
 }
 
 func TestLongPathsFitTheServersLimits(t *testing.T) {

@@ -101,6 +101,10 @@ type Options struct {
 	Base *string
 	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its URL.
 	Vouches func(commit string) bool
+	// ContinuesAny reports whether the remote behind a mirror's clone continues one of these commits. The clone is too shallow to tell.
+	ContinuesAny func(commits []string) (bool, error)
+	// RefFate is the user's word on the refs that the repository has. Without it, see kinship.
+	api.RefFate
 	// Refs are pushed after the default branch. A caller that gives Base pushes them itself, with RefPush.
 	Refs Selection
 	// Wait returns only once the commit and the refs are searchable.
@@ -212,7 +216,7 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 		err = p.recordWebURL(ctx)
 	}
 	if err == nil && options.publishes() {
-		result.Pending, err = p.publish(ctx)
+		result.Pending, err = p.publish(ctx, result)
 	}
 	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
 		err = await(ctx, p.client, p.source.Name, result.Commit)
@@ -236,6 +240,12 @@ type pusher struct {
 	remoteNote string
 	// defaultBranch is the whole name of the branch that the attempt pushes, or "".
 	defaultBranch string
+	// branchName is what the attempt calls the default branch on the server.
+	branchName string
+	// dropped are the refs that the attempt's push deletes.
+	dropped []api.Ref
+	// keepsRefs says that the repository has refs, which stay though its source changes.
+	keepsRefs bool
 	// refs covers all attempts.
 	refs RefOutcome
 	// doubt is what whyGuess says of the attempt.
@@ -258,8 +268,8 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 }
 
 // publish makes the repository public, unless another source has taken it since the push.
-func (p *pusher) publish(ctx context.Context) (pending bool, err error) {
-	if err := p.refuseUnknownRefs(ctx); err != nil {
+func (p *pusher) publish(ctx context.Context, pushed Result) (pending bool, err error) {
+	if err := p.refuseUnknownRefs(ctx, pushed); err != nil {
 		return false, err
 	}
 	own := p.source.Identity
@@ -314,7 +324,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	p.before = repo
+	p.before, p.dropped, p.keepsRefs = repo, nil, false
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
@@ -358,10 +368,18 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return p.leave(ctx, repo)
 	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
-	case p.disownsRefs(ctx, repo, commit):
-		return p.updateWithoutRefs(ctx, repo, commit)
 	}
-	return p.update(ctx, repo, commit)
+	p.branchName = p.nameOfBranch(ctx, repo, commit)
+	if err := p.decideRefs(ctx, repo, commit); err != nil {
+		return Result{}, err
+	}
+	result, err := p.update(ctx, repo, commit)
+	if result.Changed {
+		for _, ref := range p.dropped {
+			p.refs.DeletedRefs = append(p.refs.DeletedRefs, ref.Ref)
+		}
+	}
+	return result, err
 }
 
 // update gives a repository that is the source's the commit, which is "" for none.
@@ -372,9 +390,9 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
-	case isSourceless(repo):
+	case isSourceless(repo) && len(p.dropped) == 0:
 		return p.adopt(ctx, repo, commit)
-	case commit == base && p.needsBranchName(repo):
+	case commit == base && (p.branchName != repo.Branch || len(p.dropped) > 0):
 		return p.replace(ctx, repo, change{commit: commit, files: each(nil)})
 	case commit == base:
 		return p.leave(ctx, repo)
@@ -414,6 +432,7 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 		p.settings = &api.FirstSettings{Public: true}
 		defer func() { p.settings = nil }()
 	}
+	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
 }
@@ -429,7 +448,9 @@ func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Or
 	if origin == repo.Origin {
 		return nil
 	}
-	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Origin: &origin})
+	// Refs that must go do so with a push, and never here.
+	fate := api.RefFate{KeepRefs: p.keepsRefs && !origin.IsSame(repo.Origin)}
+	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Origin: &origin, RefFate: fate})
 	return err
 }
 
@@ -443,17 +464,20 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	if change.commit == noCommit {
 		header.Origin.Held = LastCommit(repo) // It will tell whether what returns is the same.
 	}
-	if repo.Source == "" || header.TakeOver {
+	// The server drops the refs of a repository that a push takes to another place.
+	movesWithRefs := p.keepsRefs && header.Origin.Place != repo.Origin.Place
+	if repo.Source == "" || (header.TakeOver && !movesWithRefs) {
 		return p.send(ctx, header, change, attributes)
 	}
 	// The origin is a write of its own. Unlike take_over, that fails if another source has had the repository since it was checked.
-	if !header.Guess {
+	if !header.Guess && !movesWithRefs {
 		if err := p.recordOrigin(ctx, repo, *header.Origin); err != nil {
 			return Result{}, err
 		}
 		return p.send(ctx, header, change, attributes)
 	}
-	// A guess goes first, so that it has changed nothing if it is refused.
+	// A guess or a move goes first, so that it has changed nothing if it is refused.
+	header.TakeOver = false
 	after := *header.Origin
 	header.Origin = &repo.Origin
 	result, err := p.send(ctx, header, change, attributes)
@@ -465,10 +489,16 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 }
 
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
-	return api.PushHeader{
-		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName(),
+	header := api.PushHeader{
+		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName,
 		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
+	if len(p.dropped) > 0 {
+		// The files, the origin and the refs change in one write. A take-over from another place drops them by itself.
+		header.TakeOver = true
+		header.DropRefs = repo.Source == "" || header.Origin.Place == repo.Origin.Place
+	}
+	return header
 }
 
 // adopt pushes to a repository that has files but no source. Whatever pushed those didn't
@@ -503,10 +533,8 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 
 // Empty takes all files and refs out of a repository, and leaves its settings.
 func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
-	if IsBlank(repo) {
-		return nil
-	}
-	if err := new(RefOutcome).deleteAll(ctx, c, repo.Name); err != nil {
+	// All of it is to go, so a failure in between loses nothing.
+	if err := new(RefOutcome).deleteAll(ctx, c, repo.Name); err != nil || IsBlank(repo) {
 		return err
 	}
 	origin := repo.Origin

@@ -25,7 +25,10 @@ func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(r
 func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) string {
 	clone, isGit := p.source.tree.(gitTree)
 	switch {
-	case p.source.isNamed(), commit == repo.AcknowledgedCommit:
+	case p.source.TakeOver, commit == repo.AcknowledgedCommit, commit == beforeWithdrawals(repo.AcknowledgedCommit):
+		return ""
+	case p.source.isHooks && isUnused(repo):
+		// A hook's name was given once, for what was there then.
 		return ""
 	case p.options.Vouches != nil && p.options.Vouches(commit):
 		return ""

@@ -256,7 +256,7 @@ func TestAHooksConfiguredNameTakesOverNothing(t *testing.T) {
 
 		require.NoError(t, os.RemoveAll(repo.Path))
 		pushtest.Init(t, repo.Path).Commit(files{"b": "rewritten"})
-		require.NoError(t, pushByHook(t, s, repo.Path), "at its own path, the setting names it")
+		require.True(t, api.HasCode(pushByHook(t, s, repo.Path), api.CodeHasReaders), "the setting named the code that was there")
 
 		push(t, s, "o/r", fork.Path)
 		fork.Commit(files{"a": "3"})

@@ -15,10 +15,12 @@ type RefFacts struct {
 	Selection Selection
 	// OnServer has all of the server's refs, selected or not.
 	OnServer []api.Ref
-	// AtSource has the source's selected refs that stand for commits, in the order of git.HighestFirst.
+	// AtSource has the source's selected refs that stand for commits, the highest version first.
 	AtSource []git.Ref
 	// Default is the whole name of the source's default branch, or "" if that isn't known.
 	Default string
+	// Unseen are those of the server's refs that the source can't be shown to have had, and so to have lost.
+	Unseen []string
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
 }
@@ -38,10 +40,12 @@ type RefUpdate struct {
 	IsDamaged bool
 }
 
-// LeftOutRef is a selected ref that isn't indexed.
+// LeftOutRef is a selected ref whose commit isn't indexed.
 type LeftOutRef struct {
 	Ref    string `json:"ref"`
 	Reason string `json:"reason"`
+	// IsStale says that the index keeps an older commit of it.
+	IsStale bool `json:"stale,omitzero"`
 }
 
 var (
@@ -52,43 +56,54 @@ var (
 // Plan is a pure function of the facts.
 //
 // Where there isn't room for all, branches go before tags, and higher versions before lower. That doesn't depend on what was
-// pushed earlier, so a new release takes the place of the oldest. A ref that is left out is deleted too: at an old commit it would pass for current.
+// pushed earlier, so a new release takes the place of the oldest. No other ref that the source has is deleted: one that is refused keeps its commit.
 func (f RefFacts) Plan() RefPlan {
 	room, onServer := api.MaxRefs, map[string]api.Ref{}
 	for _, ref := range f.OnServer {
 		onServer[ref.Ref] = ref
-		if !f.Selection.Has(ref.Ref) {
+		if !f.speaksOf(ref.Ref) {
 			room--
 		}
 	}
 	var plan RefPlan
 	isKept := map[string]bool{}
 	for _, ref := range f.candidates() {
-		reason := f.Refused[ref]
+		held, isHeld := onServer[ref.Name]
+		left := LeftOutRef{Ref: strings.ToValidUTF8(ref.Name, "\uFFFD")}
 		switch {
 		case api.CheckRef(ref.Name) != nil:
-			reason = whyBadName
+			left.Reason = whyBadName
 		case room <= 0:
-			reason = whyTooMany
+			left.Reason = whyTooMany
 		default:
 			// One that is refused keeps its place. Otherwise a server that is full would be sent each of thousands in turn.
 			room--
+			isKept[ref.Name] = true
+			if held.AcknowledgedCommit == ref.Commit && !held.Damaged {
+				continue
+			}
+			left.Reason, left.IsStale = f.Refused[ref], isHeld
 		}
-		if reason != "" {
-			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: strings.ToValidUTF8(ref.Name, "\uFFFD"), Reason: reason})
-			continue
-		}
-		isKept[ref.Name] = true
-		if held := onServer[ref.Name]; held.AcknowledgedCommit != ref.Commit || held.Damaged {
+		if left.Reason != "" {
+			plan.LeftOut = append(plan.LeftOut, left)
+		} else {
 			plan.Push = append(plan.Push, RefUpdate{Ref: ref, Base: held.AcknowledgedCommit, IsDamaged: held.Damaged})
 		}
 	}
 	for _, ref := range f.OnServer {
-		if f.Selection.Has(ref.Ref) && !isKept[ref.Ref] {
+		if f.speaksOf(ref.Ref) && !isKept[ref.Ref] {
 			plan.Delete = append(plan.Delete, ref.Ref)
 		}
 	}
 	return plan
+}
+
+// speaksOf reports a selected ref that the source has, or is proved to have lost.
+func (f RefFacts) speaksOf(name string) bool {
+	if !f.Selection.Has(name) {
+		return false
+	}
+	return !slices.Contains(f.Unseen, name) || slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return ref.Name == name })
 }
 
 // candidates returns the source's refs in the order in which they get room. The default branch is indexed already.

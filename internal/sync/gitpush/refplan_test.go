@@ -59,11 +59,16 @@ func TestPlansForRefs(t *testing.T) {
 		},
 		"refused": {
 			RefFacts{AtSource: []git.Ref{devAt2}, OnServer: held(dev, "1"), Refused: map[git.Ref]string{devAt2: "no"}},
-			RefPlan{Delete: []string{dev}, LeftOut: []LeftOutRef{{dev, "no"}}},
+			RefPlan{LeftOut: []LeftOutRef{{dev, "no", true}}},
 		},
+		"refused, and since pushed by another": {
+			RefFacts{AtSource: []git.Ref{devAt2}, OnServer: held(dev, "2"), Refused: map[git.Ref]string{devAt2: "no"}},
+			RefPlan{},
+		},
+		"never in a shallow clone": {RefFacts{OnServer: held(dev, "1"), Unseen: []string{dev}}, RefPlan{}},
 		"names that the server refuses": {
 			RefFacts{AtSource: []git.Ref{{Name: long, Commit: "1"}, {Name: "refs/heads/caf\xe9", Commit: "1"}}},
-			RefPlan{LeftOut: []LeftOutRef{{long, whyBadName}, {"refs/heads/caf\uFFFD", whyBadName}}},
+			RefPlan{LeftOut: []LeftOutRef{{long, whyBadName, false}, {"refs/heads/caf\uFFFD", whyBadName, false}}},
 		},
 	} {
 		c.facts.Selection, c.facts.Default = Selecting(t, "*", ""), main
@@ -105,7 +110,7 @@ func TestAPlanKeepsTheLimitAndSettles(t *testing.T) {
 		require.LessOrEqual(t, len(onServer), api.MaxRefs, "seed %d", seed)
 		require.True(t, len(plan.LeftOut) == 0 || len(onServer) == api.MaxRefs, "seed %d leaves room unused", seed)
 		for _, ref := range facts.AtSource {
-			isNamed := slices.Contains(plan.LeftOut, LeftOutRef{ref.Name, whyTooMany})
+			isNamed := slices.Contains(plan.LeftOut, LeftOutRef{ref.Name, whyTooMany, false})
 			require.NotEqual(t, isNamed, onServer[ref.Name] == ref.Commit, "seed %d: %s must be either indexed or named", seed, ref.Name)
 		}
 		facts.OnServer = list()

@@ -58,11 +58,12 @@ func ListRefs(ctx context.Context, c *client.Client, repo string) ([]api.Ref, er
 }
 
 // Apply pushes one ref at a time, so that an import takes no more of the server than any other push. A ref that
-// can't be read doesn't stop the others. It fails with ErrMoved if the plan is out of date. The outcome holds after an error too.
+// can't be read or is refused doesn't stop the others. It fails if that may pass or leaves the ref at an older
+// commit, and with ErrMoved if the plan is out of date. The outcome holds after an error too.
 func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _ error) {
 	outcome.LeftOut = plan.LeftOut
 	if plan.IsEmpty() {
-		return outcome, nil
+		return outcome, outcome.errStale()
 	}
 	if err := r.refuseFork(ctx); err != nil {
 		return outcome, err
@@ -73,7 +74,7 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 		}
 	}
 	r.merged = r.findMerged(ctx, plan.Push)
-	var unreadable error
+	var failure error
 	uploads := uploadWaiter{client: r.Client}
 	for i, update := range plan.Push {
 		if len(outcome.PushedRefs) == 0 {
@@ -84,8 +85,8 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 		// The server answers a wait sooner than polling would, and the earlier refs are mostly searchable by then.
 		isLast := i == len(plan.Push)-1
 		err := r.update(ctx, update, r.Options.Wait && isLast, &outcome)
-		if IsUnreadable(err) && ctx.Err() == nil {
-			unreadable = cmp.Or(unreadable, fmt.Errorf("%s: %w", update.Name, err))
+		if (IsUnreadable(err) || api.HasCode(err, api.CodeTooLarge) || api.HasCode(err, api.CodeInvalidRequest)) && ctx.Err() == nil {
+			failure = cmp.Or(failure, fmt.Errorf("%s: %w", update.Name, err))
 		} else if err != nil {
 			return outcome, fmt.Errorf("%s: %w", update.Name, err)
 		}
@@ -93,7 +94,17 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 			r.Options.Progress(float64(i+1) / float64(len(plan.Push)))
 		}
 	}
-	return outcome, unreadable
+	return outcome, cmp.Or(failure, outcome.errStale())
+}
+
+// errStale names the first ref that stays at an older commit than its source's, or is nil.
+func (o RefOutcome) errStale() error {
+	for _, left := range o.LeftOut {
+		if left.IsStale {
+			return fmt.Errorf("%s keeps an older commit (%s)", left.Ref, left.Reason)
+		}
+	}
+	return nil
 }
 
 const (
@@ -136,17 +147,14 @@ func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outco
 		return fmt.Errorf("%w: %w", ErrMoved, err)
 	case api.HasCode(err, api.CodeHasReaders):
 		reason = whyGuessed
-	case api.HasCode(err, api.CodeTooLarge), api.HasCode(err, api.CodeInvalidRequest):
+	case api.HasCode(err, api.CodeTooLarge) && api.RetryAfter(err) == 0:
 		reason = err.Error()
 	default:
 		return err
 	}
 	r.Memory.noteRefusal(update.Ref, reason)
-	outcome.LeftOut = append(outcome.LeftOut, LeftOutRef{Ref: update.Name, Reason: reason})
-	if update.Base == "" {
-		return nil
-	}
-	return outcome.delete(ctx, r.Client, r.Default.Repo, update.Name)
+	outcome.LeftOut = append(outcome.LeftOut, LeftOutRef{Ref: update.Name, Reason: reason, IsStale: update.Base != ""})
+	return nil
 }
 
 func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result Result, err error) {
@@ -199,11 +207,14 @@ func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 		return false
 	}
 	proves := func(indexed string) bool {
-		repo := &api.Repo{Origin: r.Default.Origin, AcknowledgedCommit: indexed}
 		isMerged := indexed == r.Default.Commit && slices.Contains(r.merged, update.Commit)
-		return (isMerged || clone.SharesHistory(ctx, update.Commit, indexed)) && r.Source.WhyFork(ctx, repo, update.Commit) == ""
+		return isMerged || (clone.SharesHistory(ctx, update.Commit, indexed) && r.Source.whyForeign(ctx, update.Commit, indexed) == "")
 	}
-	return !proves(update.Base) && !proves(r.Default.Commit)
+	return r.whyOtherClone(ctx) != "" || (!proves(update.Base) && !proves(r.Default.Commit))
+}
+
+func (r RefPush) whyOtherClone(ctx context.Context) string {
+	return r.Source.whyOtherClone(ctx, &api.Repo{Origin: r.Default.Origin, AcknowledgedCommit: r.Default.Commit})
 }
 
 // refuseFork is for a fork at the very commit that is indexed, whose default branch has passed with nothing
@@ -216,7 +227,7 @@ func (r RefPush) refuseFork(ctx context.Context) error {
 	if r.Source.isNamed() {
 		return nil
 	}
-	p.doubt = r.Source.WhyFork(ctx, &api.Repo{Origin: r.Default.Origin}, "")
+	p.doubt = r.whyOtherClone(ctx)
 	if p.doubt == "" {
 		return nil
 	}
@@ -239,7 +250,7 @@ func (o *RefOutcome) delete(ctx context.Context, c *client.Client, repo, ref str
 	return nil
 }
 
-// deleteAll is for a repository that is emptied or gets other code. It includes the refs that no one has selected now.
+// deleteAll is for a repository that is emptied. It includes the refs that no one has selected now.
 func (o *RefOutcome) deleteAll(ctx context.Context, c *client.Client, repo string) error {
 	refs, err := ListRefs(ctx, c, repo)
 	if err != nil {

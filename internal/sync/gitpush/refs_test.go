@@ -2,6 +2,7 @@ package gitpush_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -104,7 +105,7 @@ func TestTheDefaultBranchIsNamedAndPushedOnce(t *testing.T) {
 
 	w.Git("switch", "--detach", "main")
 	w.pushes(commits{"refs/heads/main": w.first, "refs/heads/trunk": dev})
-	require.Empty(t, w.server.Repo("o/r").Branch)
+	require.Equal(t, "HEAD", w.server.Repo("o/r").Branch)
 }
 
 func TestRefsThatAreNotSelectedStay(t *testing.T) {
@@ -172,15 +173,17 @@ func TestTheHighestVersionsGetTheRoom(t *testing.T) {
 	require.Len(t, w.pushes(want).LeftOut, 2)
 }
 
-func TestARefThatOutgrowsTheServerLeavesTheIndex(t *testing.T) {
+func TestARefThatOutgrowsTheServerKeepsItsCommit(t *testing.T) {
 	w := newWithRefs(t)
 	w.server.MaxRefFiles = 4
 	w.Git("branch", "dev")
 	w.Git("tag", "v1")
 	w.pushes(commits{"refs/heads/dev": w.first, "refs/tags/v1": w.first})
 	w.commitOn(files{"c": "3"}, "dev")
-	left := w.pushes(commits{"refs/tags/v1": w.first}).LeftOut
-	require.Equal(t, []gitpush.LeftOutRef{{Ref: "refs/heads/dev", Reason: "too many"}}, left)
+	result, err := w.try()
+	require.ErrorContains(t, err, "refs/heads/dev keeps an older commit")
+	require.Equal(t, []gitpush.LeftOutRef{{Ref: "refs/heads/dev", Reason: "too many", IsStale: true}}, result.LeftOut)
+	require.Equal(t, commits{"refs/heads/dev": w.first, "refs/tags/v1": w.first}, w.server.Refs("o/r"))
 }
 
 func TestAnotherProjectsRefReachesNoReader(t *testing.T) {
@@ -251,7 +254,7 @@ func TestARefFromBeforeACleanUpIsNotPublished(t *testing.T) {
 	require.True(t, w.server.Repo("o/r").Public)
 }
 
-func TestRefsGoBeforeOtherCodeComes(t *testing.T) {
+func TestRefsGoAsOtherCodeComes(t *testing.T) {
 	replaceProject := func(w *withRefs) {
 		require.NoError(w.t, os.RemoveAll(w.Path))
 		pushtest.Init(w.t, w.Path).Commit(files{"other": "project"})
@@ -288,7 +291,13 @@ func TestRefsGoBeforeOtherCodeComes(t *testing.T) {
 			w.Git("tag", "v1")
 			w.pushes(commits{"refs/tags/v1": w.first})
 			w.options.Refs = gitpush.Selection{}
-			w.server.BeforePush = func() { assert.Empty(t, w.server.Refs("o/r")) }
+			w.server.BeforePush = func() { assert.Len(t, w.server.Refs("o/r"), 1) }
+			w.server.Loses = func(*http.Request) bool {
+				if w.server.Repo("o/r").AcknowledgedCommit != w.first {
+					assert.Empty(t, w.server.Refs("o/r"))
+				}
+				return false
+			}
 			replace(w)
 			require.Empty(t, w.server.Refs("o/r"))
 		})

@@ -58,13 +58,13 @@ func Open(path string) (*Source, error) {
 	return source, nil
 }
 
-// HoldsAt is the HoldsPushed of the repository or folder at path. A plain folder has no history, so any passes for any other,
+// HoldsAt is the HoldsPushed of the repository or folder at path. A plain folder must resemble the one that was pushed,
 // and a clone needs only the commit of a repository that has no readers. That finds it a name, and proves nothing: see whyGuess.
 func HoldsAt(path string) HoldsPushed {
-	return func(ctx context.Context, _ *client.Client, pushed *api.Repo) bool {
+	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
 		repo, isGit := git.Find(path)
 		if !isGit {
-			return isOfFolder(pushed)
+			return isOfFolder(pushed) && (pushed.Source == "" || pushed.Origin.Place == LocalPlace(path) || resembles(ctx, c, path, pushed))
 		}
 		if !IsShared(pushed) {
 			return repo.Holds(ctx, LastCommit(pushed))
@@ -72,6 +72,20 @@ func HoldsAt(path string) HoldsPushed {
 		head, err := repo.Head(ctx)
 		return err == nil && repo.Continues(ctx, head, LastCommit(pushed))
 	}
+}
+
+// resembles reports a plain folder that is the very one that was pushed under another machine's name, or that has over half of its files unchanged.
+func resembles(ctx context.Context, c *client.Client, path string, pushed *api.Repo) bool {
+	if note := noteOfFolder(path); note != "" && note == pushed.Origin.Remote {
+		return true
+	}
+	plain := &folder{root: path}
+	commit, err := plain.head(ctx)
+	if err != nil || isSameCommit(pushed.AcknowledgedCommit, commit) {
+		return err == nil
+	}
+	indexed, err := listIndexed(ctx, c, pushed)
+	return err == nil && 2*len(plain.unchangedAmong(indexed)) > len(indexed)
 }
 
 // NameAs makes the source replace the repository of this name, wherever that came from.

@@ -6,39 +6,45 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/blob"
 )
 
-// withdrawAfter is how long a file must have been gone. Most builds that clear a folder have filled it again by then.
-const withdrawAfter = 15 * time.Second
+const (
+	// withdrawAfter is how long a file must have been gone or changed. Most builds that clear a folder have filled it again by then.
+	withdrawAfter = 15 * time.Second
+	// lessMark follows the commit that readers were given, in that of what withdrawals have left of it.
+	lessMark = "-less-"
+)
 
-// withdrawal takes deleted files out of a plain folder's repository, while others can read that and so the folder isn't followed.
+// withdrawal keeps a plain folder's old text out of its repository, while others can read that and so the folder isn't followed.
 //
-// Nothing proves that a new or changed file belongs there: it may be a clone's that has lost its .git. But the repository's
-// origin notes which very folder it was pushed from, and that proves what has been deleted. So a secret that is deleted leaves
-// the index, by a push that has only deletions. The repository stays stale until a push names it.
+// Nothing proves that a new or changed file belongs there: it may be a clone's that has lost its .git. But to take text away
+// needs no proof, and nor does putting back what the readers were given. So the repository has just those
+// of the given files that the folder has unchanged. It stays stale until a push names it, or the folder is as it was.
 type withdrawal struct {
-	// paths are those of the repository at a commit.
-	commit string
-	paths  map[string]bool
-	// gone are those that the folder lacked at the last check.
-	gone    map[string]bool
-	checked time.Time
+	// commit is the repository's, and indexed has its files. given has those from before any withdrawal that this process knows of.
+	commit         string
+	indexed, given blobsByPath
+	// outdated are those that the folder lacked, or had with other content, at the last check.
+	outdated map[string]bool
+	checked  time.Time
 }
 
-// note tells this folder from any other that takes its path. It is "" if the file system can't, since inodes alone are reused.
-func (f *folder) note() string {
-	inode, made, err := birthOf(f.root)
-	if err != nil || made.Unix() <= 0 {
-		return ""
-	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, inode, made.UnixNano())))
+type blobsByPath map[string]string
+
+// beforeWithdrawals returns the commit that a repository's readers were given.
+func beforeWithdrawals(commit string) string {
+	given, _, _ := strings.Cut(commit, lessMark)
+	return given
 }
 
-// withdrawDeleted checks each plain folder whose pushes are refused. What fails is tried again at the next check.
-func (f *follower) withdrawDeleted(ctx context.Context) {
+// withdrawOutdated checks each plain folder whose pushes are refused. What fails is tried again at the next check.
+func (f *follower) withdrawOutdated(ctx context.Context) {
 	for _, state := range f.known {
 		plain, isPlain := state.source.tree.(*folder)
 		isRefused := state.whyStopped == whyRefused && !state.stoppedAt.IsZero()
@@ -46,72 +52,113 @@ func (f *follower) withdrawDeleted(ctx context.Context) {
 			continue
 		}
 		if err := f.withdrawFrom(ctx, state.source, plain, &state.withdrawal); err != nil && ctx.Err() == nil {
-			f.Log.Warn("can't take this folder's deleted files out of the index yet", "path", state.source.Path, "error", err)
+			f.Log.Warn("can't take this folder's old text out of the index yet", "path", state.source.Path, "error", err)
 		}
 		state.withdrawal.checked = f.now()
 	}
 }
 
-// withdrawFrom deletes the files that this check and the last have both found gone.
 func (f *follower) withdrawFrom(ctx context.Context, source *Source, plain *folder, w *withdrawal) error {
-	goneBefore := w.gone
-	w.gone = nil
 	repo, err := f.Client.Repo(ctx, source.Name)
-	if err != nil || !isPushedFrom(repo, source, plain) {
+	if err != nil || !isOfFolder(repo) || !source.isSourceOf(ctx, f.Client, repo) {
 		return err
 	}
-	if w.commit != repo.AcknowledgedCommit {
-		if err := f.listPaths(ctx, repo, w); err != nil {
-			return err
-		}
-	}
-	// A folder that has been cleared is more likely to be filled again than to be meant as empty.
-	if _, err := plain.head(ctx); err != nil || !hasVisible(plain.entries) || !isPushedFrom(repo, source, plain) {
+	if err := w.catchUp(ctx, f.Client, repo); err != nil {
 		return err
 	}
-	w.gone = maps.Clone(w.paths)
-	for _, e := range plain.entries {
-		delete(w.gone, e.path)
+	whole, err := plain.head(ctx)
+	if err != nil {
+		return err
 	}
-	var deletions []file
-	sum := sha256.New()
-	fmt.Fprint(sum, w.commit)
-	for _, path := range slices.Sorted(maps.Keys(w.gone)) {
-		if goneBefore[path] {
-			deletions = append(deletions, file{path: path, kind: deleted})
-			fmt.Fprintf(sum, "\x00%s", path)
-		}
-	}
-	if len(deletions) == 0 {
+	lines := w.check(plain.unchangedAmong(w.given))
+	if len(lines) == 0 {
 		return nil
 	}
+	commit := fmt.Sprintf("%s%s%.8x", beforeWithdrawals(w.commit), lessMark, sha256.Sum256(fmt.Append(nil, w.commit, lines)))
+	next := change{commit: commit, files: each(lines), rules: plain.changes(ctx, "", whole).rules}
+	attributes, err := readAttributes(ctx, plain, next)
+	if err != nil {
+		return err
+	}
 	p := pusher{client: f.Client, source: source}
-	header := api.PushHeader{Repo: source.Name, Base: &repo.AcknowledgedCommit, Origin: &repo.Origin}
-	_, err = p.send(ctx, header, change{commit: fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil)), files: each(deletions)}, nil)
+	_, err = p.send(ctx, api.PushHeader{Repo: source.Name, Base: &repo.AcknowledgedCommit, Origin: &repo.Origin}, next, attributes)
 	if err == nil {
-		f.Log.Info("took deleted files out of the index", "repo", source.Name, "files", len(deletions))
+		f.Log.Info("the index now has just the files that are unchanged", "repo", source.Name, "changes", len(lines))
 	}
 	return err
 }
 
-func isPushedFrom(repo *api.Repo, source *Source, plain *folder) bool {
-	return isOfFolder(repo) && repo.Origin.Place == source.Origin.Place && repo.Origin.Remote != "" && repo.Origin.Remote == plain.note()
+// catchUp reads the repository's files, if it has had a push.
+func (w *withdrawal) catchUp(ctx context.Context, c *client.Client, repo *api.Repo) error {
+	if w.commit == repo.AcknowledgedCommit {
+		return nil
+	}
+	indexed, err := listIndexed(ctx, c, repo)
+	if err != nil {
+		return err
+	}
+	if beforeWithdrawals(w.commit) != beforeWithdrawals(repo.AcknowledgedCommit) {
+		w.given = blobsByPath{}
+	}
+	maps.Copy(w.given, indexed)
+	w.commit, w.indexed = repo.AcknowledgedCommit, indexed
+	return nil
 }
 
-// listPaths fails unless it gets all those of the repository's acknowledged commit.
-func (f *follower) listPaths(ctx context.Context, repo *api.Repo, w *withdrawal) error {
-	paths, isCurrent := map[string]bool{}, repo.IndexedCommit == repo.AcknowledgedCommit
-	done, err := f.Client.Export(ctx, "repo:"+repo.Name, func(found *api.ExportFile) error {
-		paths[api.DecodePath(found.Path, found.PathBase64)] = true
+// check returns the files that are back, and a deletion of each that this check and the last have both found outdated.
+func (w *withdrawal) check(unchanged map[string]file) (lines []file) {
+	outdated := map[string]bool{}
+	for _, path := range slices.Sorted(maps.Keys(w.given)) {
+		same, isUnchanged := unchanged[path]
+		_, isIndexed := w.indexed[path]
+		outdated[path] = !isUnchanged
+		switch {
+		case isUnchanged && !isIndexed:
+			lines = append(lines, same)
+		case !isUnchanged && isIndexed && w.outdated[path]:
+			lines = append(lines, file{path: path, kind: deleted})
+		}
+	}
+	w.outdated = outdated
+	return lines
+}
+
+// unchangedAmong returns those of some files that the last listing has with the same content.
+func (f *folder) unchangedAmong(files blobsByPath) map[string]file {
+	unchanged := map[string]file{}
+	for _, e := range f.entries {
+		if files[e.path] == e.shownID().String() {
+			unchanged[e.path] = e.file
+		}
+	}
+	return unchanged
+}
+
+// shownID is the blob that results show for a file.
+func (f file) shownID() blob.ID {
+	switch f.kind {
+	case symlink:
+		return blob.Empty
+	case oversized:
+		return blob.Oversized([]byte(f.path))
+	default:
+		return f.id
+	}
+}
+
+// listIndexed fails unless it gets all files of the repository's acknowledged commit.
+func listIndexed(ctx context.Context, c *client.Client, repo *api.Repo) (blobsByPath, error) {
+	files, isCurrent := blobsByPath{}, repo.IndexedCommit == repo.AcknowledgedCommit
+	done, err := c.Export(ctx, "repo:"+repo.Name, func(found *api.ExportFile) error {
+		files[api.DecodePath(found.Path, found.PathBase64)] = found.Blob
 		isCurrent = isCurrent && found.Commit == repo.AcknowledgedCommit
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if done.Partial || !isCurrent {
-		return fmt.Errorf("not all files of %s are searchable", repo.Name)
+		return nil, fmt.Errorf("not all files of %s are searchable", repo.Name)
 	}
-	w.commit, w.paths = repo.AcknowledgedCommit, paths
-	return nil
+	return files, nil
 }

@@ -16,9 +16,6 @@ var siteFiles = pushtest.Files{"a": "1", "keys/oops": "secret"}
 // followShared follows a folder of siteFiles that others can read. Each look comes withdrawAfter later than the last.
 func followShared(t *testing.T) (_ *pushtest.Server, site pushtest.Dir, look func()) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), siteFiles)
-	if (&folder{root: site.Path}).note() == "" {
-		t.Skip("this file system doesn't say when a folder was made")
-	}
 	f, now := newFollower(t, s, site.Path), time.Now()
 	f.now = func() time.Time { return now }
 	s.Share("me/site")
@@ -31,7 +28,7 @@ func followShared(t *testing.T) (_ *pushtest.Server, site pushtest.Dir, look fun
 func TestASharedFolderLosesItsDeletedFilesAndGainsNone(t *testing.T) {
 	s, site, look := followShared(t)
 	require.NoError(t, os.RemoveAll(site.Join("keys")))
-	site.Write(pushtest.Files{"a": "changed", "b": "new"})
+	site.Write(pushtest.Files{"a": "1", "b": "new"})
 	look()
 	require.Equal(t, siteFiles, s.Files("me/site"), "it may yet come back")
 	for range 2 {
@@ -42,31 +39,55 @@ func TestASharedFolderLosesItsDeletedFilesAndGainsNone(t *testing.T) {
 
 	pushAs(t, s, "me/site", site.Path)
 	look()
-	require.Equal(t, pushtest.Files{"a": "changed", "b": "new"}, s.Files("me/site"))
+	require.Equal(t, pushtest.Files{"a": "1", "b": "new"}, s.Files("me/site"))
 	require.Empty(t, s.Repo("me/site").SyncError)
 }
 
-func TestOnlyALastingDeletionInTheSameFolderIsWithdrawn(t *testing.T) {
-	for name, change := range map[string]func(site pushtest.Dir, look func()){
-		"another folder takes its path": func(site pushtest.Dir, _ func()) {
+func TestOldTextLeavesASharedFolderWithoutProof(t *testing.T) {
+	for name, change := range map[string]func(site pushtest.Dir){
+		"it is edited out": func(site pushtest.Dir) { site.Write(pushtest.Files{"a": "2", "keys/oops": "removed"}) },
+		"another folder takes its path": func(site pushtest.Dir) {
 			require.NoError(t, os.Rename(site.Path, site.Path+"-aside"))
-			pushtest.Folder(t, site.Path, pushtest.Files{"a": "1"})
+			pushtest.Folder(t, site.Path, pushtest.Files{"b": "1"})
 		},
-		"it is cleared": func(site pushtest.Dir, _ func()) {
+		"it is cleared": func(site pushtest.Dir) {
 			require.NoError(t, os.RemoveAll(site.Join("keys")))
 			require.NoError(t, os.Remove(site.Join("a")))
 		},
-		"a file is made anew": func(site pushtest.Dir, look func()) {
-			require.NoError(t, os.Remove(site.Join("a")))
-			look()
-			site.Write(pushtest.Files{"a": "2"})
-		},
 	} {
 		s, site, look := followShared(t)
-		change(site, look)
-		for range 3 {
-			look()
-		}
-		require.Equal(t, siteFiles, s.Files("me/site"), name)
+		change(site)
+		look()
+		look()
+		require.Empty(t, s.Files("me/site"), name)
 	}
+}
+
+func TestWithdrawnFilesReturnUnchanged(t *testing.T) {
+	s, site, look := followShared(t)
+	require.NoError(t, os.RemoveAll(site.Join("keys")))
+	site.Write(pushtest.Files{"a": "2"})
+	look()
+	look()
+	require.Empty(t, s.Files("me/site"))
+
+	site.Write(pushtest.Files{"a": "1", "b": "new"})
+	look()
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+
+	require.NoError(t, os.Remove(site.Join("b")))
+	site.Write(siteFiles)
+	newFollower(t, s, site.Path)
+	require.Equal(t, siteFiles, s.Files("me/site"), "after a restart")
+	require.Empty(t, s.Repo("me/site").SyncError)
+}
+
+func TestALeftOutCloneStaysStaleThroughARestart(t *testing.T) {
+	s, top := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	pushtest.Init(t, top.Join("one")).Commit(pushtest.Files{"a": "1"})
+	f := newFollower(t, s, top.Path)
+	require.NoError(t, os.RemoveAll(top.Join("one/.git")))
+	f.look(t.Context())
+	newFollower(t, s, top.Path).look(t.Context())
+	require.Equal(t, whyLeftOut, s.Repo("src/one").SyncError)
 }

@@ -27,6 +27,9 @@ func WhyWithheld(ctx context.Context, path string, isNested bool) string {
 	if isNested || (isRepo(path) && slices.ContainsFunc(waysTo(filepath.Dir(path)), liesInRepo)) {
 		return "it lies inside another repository"
 	}
+	if isLinked(path) {
+		return "it is a linked work tree, which may have any fork's branch"
+	}
 	for _, way := range waysTo(path) {
 		rules := ignorer{top: fileSystemRoot}
 		switch ignored, err := rules.ignoresAllIn(ctx, way); {

@@ -10,44 +10,11 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// This file has what a push of the default branch does about the other refs, before it and after it.
-
-// disownsRefs reports a push after which the repository's refs would be of other code than its default branch.
-func (p *pusher) disownsRefs(ctx context.Context, repo *api.Repo, commit string) bool {
-	if commit == "" || p.folderHasOtherCode(ctx, repo, commit) {
-		return true
-	}
-	if !p.source.TakeOver && p.source.Replaces == "" {
-		return false
-	}
-	unnamed := p.source.Identity
-	unnamed.TakeOver, unnamed.Replaces = false, ""
-	return unnamed.Check(ctx, p.client, repo) != nil
-}
-
-// folderHasOtherCode reports a folder that is no longer the clone that the indexed commit came from.
-func (p *pusher) folderHasOtherCode(ctx context.Context, repo *api.Repo, commit string) bool {
-	clone, isFolder := p.source.folderClone()
-	last := LastCommit(repo)
-	switch {
-	case last == "" || last == commit:
-		return false
-	case !isFolder:
-		return !p.source.IsGit()
-	case p.source.isNamed():
-		// CI names its shallow clones because they can't show their history.
-		return !clone.Continues(ctx, commit, last) && !clone.IsShallow(ctx)
-	case p.doubt == "":
-		return false
-	}
-	// A clone that has only checked out a fork's commit is still the one that the refs came from.
-	hasOtherRemote := repo.Origin.Remote != "" && repo.Origin.Remote != p.remoteNote
-	return hasOtherRemote || !clone.Continues(ctx, commit, last)
-}
+// This file has what a push does about the other refs, once the default branch has landed.
 
 // refuseUnknownRefs comes before a repository is made public. The user means to publish what the source
-// has, and the server may have other refs, such as those from before a secret was cleaned out of the history.
-func (p *pusher) refuseUnknownRefs(ctx context.Context) error {
+// has, and the server may have other refs, such as those from before a secret was cleaned out of the history, or those that it took as guesses.
+func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 	if p.before == nil || p.before.Public {
 		return nil
 	}
@@ -67,28 +34,12 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context) error {
 			return api.Errorf(api.CodeOtherSource, "Give globs that cover such refs, or remove each with 'spur repo delete'. 'spur repo set --public' publishes them as they are.",
 				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, p.source.Path)
 		}
+		if (RefPush{Source: p.source, Default: pushed}).isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
+			return api.Errorf(api.CodeOtherSource, "Remove each such ref with 'spur repo delete'. To publish them too, give the repository's name with --repo.",
+				"%s stays private, since its %s may be a fork's or another project's", p.source.Name, ref.Ref)
+		}
 	}
 	return nil
-}
-
-// updateWithoutRefs deletes the refs first, since no later push could tell that they are of other code. Only a guess
-// that the server may refuse, for readers that this token isn't shown, must land before it changes anything else.
-func (p *pusher) updateWithoutRefs(ctx context.Context, repo *api.Repo, commit string) (_ Result, err error) {
-	mayBeRefused := false
-	if p.doubt != "" {
-		mayBeRefused, err = p.mayHaveReaders(ctx, repo)
-	}
-	if err == nil && !mayBeRefused {
-		err = p.refs.deleteAll(ctx, p.client, repo.Name)
-	}
-	if err != nil {
-		return Result{}, err
-	}
-	result, err := p.update(ctx, repo, commit)
-	if err == nil && mayBeRefused {
-		err = p.refs.deleteAll(ctx, p.client, repo.Name)
-	}
-	return result, err
 }
 
 func (p *pusher) pushesRefs() bool {
@@ -135,6 +86,7 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 	if err != nil {
 		return false, fmt.Errorf("its default branch is pushed, and its other refs stay as they are: %w", err)
 	}
+	facts.Unseen = p.source.unseenAmong(ctx, facts.OnServer)
 	plan := facts.Plan()
 	outcome, err := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options, Memory: memory}.Apply(ctx, plan)
 	p.refs = RefOutcome{
@@ -151,4 +103,18 @@ func (s *Source) refs(ctx context.Context, selection Selection) ([]git.Ref, erro
 		return nil, nil
 	}
 	return local.repo.Refs(ctx, selection.Has)
+}
+
+// unseenAmong returns RefFacts.Unseen. A shallow or single-branch clone was never given most refs, so it can't have lost them.
+func (s *Source) unseenAmong(ctx context.Context, onServer []api.Ref) (unseen []string) {
+	clone, isFolder := s.folderClone()
+	if !isFolder || len(onServer) == 0 || !clone.IsNarrow(ctx) {
+		return nil
+	}
+	for _, ref := range onServer {
+		if !clone.Holds(ctx, ref.AcknowledgedCommit) {
+			unseen = append(unseen, ref.Ref)
+		}
+	}
+	return unseen
 }

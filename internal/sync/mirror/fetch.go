@@ -109,7 +109,7 @@ func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 func (c clone) list(ctx context.Context, selection gitpush.Selection) (found fetched) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	args := []string{"ls-remote", "--symref", git.HighestFirst, "--", c.url, "HEAD", "refs/heads/*"}
+	args := []string{"ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*"}
 	if selection.HasTags() {
 		args = append(args, "refs/tags/*")
 	}

@@ -57,6 +57,25 @@ func (s *step) continues(ctx context.Context, last, ancestor string) (bool, erro
 	return len(found) > 0, err
 }
 
+// continuesAny reports whether the target is the project of some indexed commits. If not, it has none of them, in its history or under any ref.
+func (s *step) continuesAny(ctx context.Context, commits []string) (bool, error) {
+	remote := s.target.clone(ctx)
+	listing, err := remote.RunRemote(ctx, "ls-remote", "--heads", "--tags", "--", remote.url)
+	if err != nil {
+		return false, err
+	}
+	for _, commit := range git.ParseRefs(listing) {
+		if slices.Contains(commits, commit) {
+			return true, nil
+		}
+	}
+	if slices.Contains(commits, s.known.Commit) && s.known.Ancestor != "" {
+		commits = append(commits, s.known.Ancestor)
+	}
+	found, err := s.ancestors(ctx, commits)
+	return len(found) > 0, err
+}
+
 // ancestors returns those of the commits that are in the whole history of the target.
 func (s *step) ancestors(ctx context.Context, commits []string) ([]string, error) {
 	if s.fetched.head == "" || len(commits) == 0 {

@@ -117,17 +117,21 @@ func TestAnotherRepositoryAtAnOldPathGetsNoReaders(t *testing.T) {
 	}{
 		"at once":              {func(*world) {}, files{"a": "1"}},
 		"without the record":   {(*world).loseCache, files{"a": "1"}},
-		"after it began empty": {func(w *world) { w.pass(); w.loseCache() }, files{}},
+		"after it began empty": {func(w *world) { _ = w.once(); w.loseCache() }, files{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachWay(t, func(t *testing.T, w *world, repo pushtest.Dir) {
 				require.NoError(t, os.RemoveAll(repo.Path))
 				repo = w.repo("o/r", nil)
 				c.before(w)
+				kept := c.kept
+				if w.config.Sources[0] == w.host.Path {
+					kept = files{"a": "1"} // An empty work tree shows that it is another, so it empties nothing.
+				}
 				repo.Commit(files{"a": "secret"})
 				for range 2 {
 					require.Error(t, w.once())
-					require.Equal(t, c.kept, w.spur.Files("o/r"))
+					require.Equal(t, kept, w.spur.Files("o/r"))
 				}
 				require.Contains(t, w.log(), "--repo")
 			})

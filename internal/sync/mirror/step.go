@@ -373,6 +373,7 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	local.Origin.Notes = a.notes
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
+		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
 		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {

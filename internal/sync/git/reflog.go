@@ -1,0 +1,50 @@
+package git
+
+import (
+	"context"
+	"slices"
+	"strings"
+)
+
+// Move is an entry of a reflog.
+type Move struct {
+	// Ref is as git shortens it: HEAD, main or origin/main.
+	Ref string
+	// Before is the commit of the ref's previous entry, or "" if that has expired.
+	Before, Commit string
+	// Action is the part of its message before the colon, such as "commit (amend)", and Detail the rest.
+	Action, Detail string
+	// Authorship is the commit's author and their time, which a rebase keeps.
+	Authorship string
+}
+
+// Moves returns the reflogs of every ref and work tree. Within each ref, the newest entry comes first.
+func (r Repo) Moves(ctx context.Context) ([]Move, error) {
+	listing, err := r.Run(ctx, "log", "--walk-reflogs", "--all", "--no-show-signature", "--format=%gd%x00%H%x00%ae %at%x00%gs", "--")
+	var moves []Move
+	lastOf := map[string]int{}
+	for line := range strings.SplitSeq(listing, "\n") {
+		fields := strings.Split(line, "\x00")
+		if len(fields) != 4 {
+			continue
+		}
+		move := Move{Commit: fields[1], Authorship: fields[2]}
+		move.Ref, _, _ = strings.Cut(fields[0], "@{")
+		move.Action, move.Detail, _ = strings.Cut(fields[3], ": ")
+		if later, exists := lastOf[move.Ref]; exists {
+			moves[later].Before = move.Commit
+		}
+		lastOf[move.Ref] = len(moves)
+		moves = append(moves, move)
+	}
+	return moves, err
+}
+
+// IsAmend reports a commit that replaced Before.
+func (m Move) IsAmend() bool { return m.Action == "commit (amend)" }
+
+// HasAuthorship reports whether head adds to base a commit with this Move.Authorship.
+func (r Repo) HasAuthorship(ctx context.Context, head, base, authorship string) bool {
+	listing, err := r.Run(ctx, "rev-list", "--format=%ae %at", head, "^"+base, "--")
+	return err == nil && slices.Contains(strings.Split(listing, "\n"), authorship)
+}
