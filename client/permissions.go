@@ -32,7 +32,7 @@ func (c *Client) Permissions(ctx context.Context) (*api.Permissions, error) {
 	return call[api.Permissions](ctx, c, request{method: http.MethodGet, path: "permissions"}, nil)
 }
 
-// ResetPermissions ends the lease, empties the roster, and ends the tokens and sessions of all the host's users.
+// ResetPermissions ends the lease, empties the roster, removes the copied rights, and ends the tokens and sessions of all the host's users.
 func (c *Client) ResetPermissions(ctx context.Context) error {
 	return do[api.Permissions](ctx, c, request{method: http.MethodDelete, path: "permissions", once: true}, nil)
 }

@@ -27,8 +27,9 @@ Someone who signs in at the code host is host:ID, by their account's number ther
 		Long: `End the access of all the code host's users, with their tokens and sessions.
 
 Use it before you change to another host or provider, after the host was restored from a backup, or to
-stop copying permissions. It empties the roster and ends the lease. 'spur sync --permissions' fills the
-roster again, and users then sign in anew. Without a sync, the roster is yours to keep.`,
+stop copying permissions. It empties the roster, ends the lease, and removes the copied teams' members and every
+reader user:host:ID. If it fails, run it again. 'spur sync --permissions' copies them all
+again, and users then sign in anew. Without a sync, the roster is yours to keep.`,
 		Args: cobra.NoArgs,
 	}
 	return parent("access", "Explain who can read what, or reset the permissions from the code host", calling(explain, explainAccess),

@@ -147,6 +147,8 @@ type replica struct {
 	queue  queue
 	room   room
 	tables tableRoom
+	// rightOfWay orders the writes that reach the leader.
+	rightOfWay rightOfWay
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.

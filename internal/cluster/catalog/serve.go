@@ -265,7 +265,7 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.checkStored(ctx, cmd); err != nil {
 		return nil, err
 	}
-	return r.submitWithinTables(ctx, cmd)
+	return r.rightOfWay.submit(ctx, cmd, r.submitUnlessForged)
 }
 
 // earlierResult lets a follower answer the hedge of a command that has landed. The leader

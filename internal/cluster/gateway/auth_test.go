@@ -97,7 +97,7 @@ func TestATokensFirstSearchAsksTheCatalogOnce(t *testing.T) {
 		catalog, queue := &beginCounter{}, admit.New()
 		searches := searcher.New(searcher.Config{Catalog: catalog, Queue: queue})
 		server := New(Config{Searcher: searches, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
-		request, answer := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word", nil), httptest.NewRecorder()
+		request, answer := httptest.NewRequest(http.MethodGet, "http://localhost/api/v1/search?q=word", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer new")
 		server.ServeHTTP(answer, request)
 		require.Equal(t, []int{http.StatusOK, 1}, []int{answer.Code, int(catalog.calls.Load())})

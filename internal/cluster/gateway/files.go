@@ -156,7 +156,14 @@ func (s *Server) file(c *call) error {
 	if err != nil {
 		return err
 	}
-	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
+	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+		if c.written {
+			if err := s.cfg.Searcher.CheckStillReadable(c.r.Context(), c.who.Credentials(), text.Epoch, v.Repo.Id); err != nil {
+				return err
+			}
+		}
+		return v.sendPiece(c, piece)
+	})
 	return v.explainMissingShard(err)
 }
 

@@ -126,7 +126,7 @@ func TestAWrongTokenIsToldSoThoughItsAddressGetsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := admit.New()
 		server := New(Config{Catalog: &slowIdentifier{}, Searcher: neverAhead{}, Queue: queue, Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
-		request := httptest.NewRequest(http.MethodGet, "/api/v1/session", nil)
+		request := httptest.NewRequest(http.MethodGet, "http://localhost/api/v1/session", nil)
 		request.Header.Set("Authorization", "Bearer expired")
 		flood, err := queue.Enter(t.Context(), admit.RefusedTokens(addressOf(request, nil)), admit.Need{Work: time.Second, Local: true})
 		require.NoError(t, err)
@@ -255,8 +255,8 @@ func TestTheCheckOfANewTokenKeepsToTheSearchsTimeout(t *testing.T) {
 		server := New(Config{Catalog: catalog, Searcher: searches, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 		for _, path := range []string{"/api/v1/search", "/api/v1/count"} {
 			for _, request := range []*http.Request{
-				httptest.NewRequest(http.MethodGet, path+"?q=word&timeout_ms=600", nil),
-				httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"query": "word", "timeout_ms": 600}`)),
+				httptest.NewRequest(http.MethodGet, "http://localhost"+path+"?q=word&timeout_ms=600", nil),
+				httptest.NewRequest(http.MethodPost, "http://localhost"+path, strings.NewReader(`{"query": "word", "timeout_ms": 600}`)),
 			} {
 				request.Header.Set("Authorization", "Bearer new")
 				answer, began := httptest.NewRecorder(), time.Now()
@@ -284,7 +284,7 @@ func (lateRefusal) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.Begin
 func TestTheRefusalOfATokenKeepsToTheSearchsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := New(Config{Catalog: lateRefusal{}, Searcher: neverAhead{}, Queue: admit.New(), Admin: adminTokens(t), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
-		request := httptest.NewRequest(http.MethodGet, "/api/v1/search?q=word&timeout_ms=600", nil)
+		request := httptest.NewRequest(http.MethodGet, "http://localhost/api/v1/search?q=word&timeout_ms=600", nil)
 		request.Header.Set("Authorization", "Bearer new")
 		answer, began := httptest.NewRecorder(), time.Now()
 		server.ServeHTTP(answer, request)

@@ -60,6 +60,7 @@ type Searcher interface {
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
 	Export(context.Context, *wire.Credentials, *api.ExportRequest, searcher.ExportOutput) (*api.ExportDone, error)
 	ReadText(ctx context.Context, who *wire.Credentials, text searcher.Text, each func(*wire.Found) error) error
+	CheckStillReadable(ctx context.Context, who *wire.Credentials, snapshot uint64, repo uint32) error
 	Outline(context.Context, *wire.Credentials, searcher.SourceFile) (*api.Outline, error)
 	Definitions(context.Context, *wire.Credentials, searcher.SourceFile, api.Click) (*api.DefinitionList, error)
 }

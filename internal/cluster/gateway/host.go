@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -17,9 +16,7 @@ import (
 // A page of another site can have its own name resolve to the gateway's address (DNS rebinding). The browser then takes the
 // gateway for that site, and lets the page read all that needs no token. Such a request differs from an honest one only in its
 // Host, which has the other site's name. No other site can have an IP address or localhost there, so those always pass.
-//
-// Other names are checked wherever the right ones are known: everywhere if Public is set, and otherwise on loopback, which only
-// this machine's own names reach. A trusted proxy is the exception, since callers use its name, which is its own to check.
+// Any other name must be one that the gateway knows, on every address, and through a proxy too.
 type HostNames struct {
 	// Public is the name in the URL that users are given, or "".
 	Public string
@@ -51,14 +48,8 @@ func (names HostNames) has(host string) bool {
 
 // checkHost refuses a request that was meant for another site.
 func (s *Server) checkHost(r *http.Request) error {
-	if s.cfg.Names.has(r.Host) || s.cfg.Names.Public == "" && !s.isDirectOnLoopback(r) {
+	if s.cfg.Names.has(r.Host) {
 		return nil
 	}
 	return api.Errorf(api.CodeForbidden, "If users reach Spur by that name, start it with that name in --public-url.", "this server doesn't answer to the name %.100q", r.Host)
-}
-
-func (s *Server) isDirectOnLoopback(r *http.Request) bool {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	from, _ := parseAddress(r.RemoteAddr)
-	return local != nil && local.IP.IsLoopback() && !isAmong(from, s.cfg.TrustedProxies)
 }

@@ -38,8 +38,8 @@ func TestWhichNamesAGatewayAnswersTo(t *testing.T) {
 	}{
 		{Config{}, loopback, []string{"127.0.0.1:7070", "[::1]:7070", "[::1]", "LOCALHOST.", "spur.localhost:1", ""},
 			[]string{"other.example", "localhost.other.example", "127.0.0.1.other.example", "notlocalhost", ".", ":7070"}},
-		{Config{}, network, []string{"spur.example.com"}, nil},
-		{proxied, loopback, []string{"spur.example.com"}, nil},
+		{Config{}, network, []string{network}, []string{"other.example"}},
+		{proxied, loopback, []string{loopback}, []string{"other.example"}},
 		{named, loopback, []string{"spur.example.com", "spur.example.com.:443", "host1:7070", loopback}, []string{"other.example"}},
 		{named, network, []string{"spur.example.com", network}, []string{"other.example", "a.spur.example.com"}},
 	} {

@@ -86,10 +86,6 @@ func (s *Server) getPermissions(c *call) error {
 	return c.answer(api.Permissions{Copied: lease != nil, Lease: describeLease(lease)})
 }
 
-func (s *Server) resetPermissions(c *call) error {
-	return s.submit(c, &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{}}}, api.Permissions{})
-}
-
 func describeLease(status *wire.LeaseStatus) api.Lease {
 	if status == nil {
 		return api.Lease{}

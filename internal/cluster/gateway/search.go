@@ -64,8 +64,7 @@ func (s *Server) export(c *call) error {
 		return out.end(done)
 	}
 	if c.written {
-		_ = out.end(api.ErrorResponse{Error: c.refusalOf(err)})
-		c.Flush()
+		out.fail(c.refusalOf(err))
 	}
 	return err
 }

@@ -23,8 +23,12 @@ type stream struct {
 	disposition string
 	pooled      *bytes.Buffer
 	encoder
-	sent int
-	err  error
+	// check, if set, must pass before each write but the first.
+	check func() error
+	sent  int
+	// isMidLine says that the last byte sent was no newline.
+	isMidLine bool
+	err       error
 }
 
 func newStream(c *call, contentType string) stream {
@@ -42,6 +46,10 @@ func (s *stream) AddLine(line *api.Line) {
 	s.writeIfFull()
 }
 
+func (s *stream) CheckEachPiece(check func() error) { s.check = check }
+
+func (s *stream) Sent() int { return s.sent }
+
 func (s *stream) Size() int { return s.sent + len(s.b) }
 
 func (s *stream) writeIfFull() {
@@ -57,8 +65,15 @@ func (s *stream) write() {
 			s.c.w.Header().Set("Content-Disposition", s.disposition)
 		}
 	}
+	hasBytes := len(s.b) > 0
+	if s.err == nil && hasBytes && s.c.written && s.check != nil {
+		s.err = s.check()
+	}
 	if s.err == nil {
 		_, s.err = s.c.Write(s.b)
+	}
+	if s.err == nil && hasBytes {
+		s.isMidLine = s.b[len(s.b)-1] != '\n'
 	}
 	s.sent += len(s.b)
 	s.b = s.b[:0]
@@ -128,16 +143,29 @@ func (s *exportStream) BeginFile(file *api.ExportFile) {
 
 func (s *exportStream) EndFile(file *api.ExportFile) error {
 	s.endFile(file)
-	if time.Since(s.flushed) < exportFlush {
-		s.writeIfFull()
+	// Sending early has pieces end with whole lines, unless those are long.
+	if time.Since(s.flushed) < exportFlush && len(s.b) < streamBuffer/2 {
 		return s.err
 	}
 	s.flushed = time.Now()
 	return s.Flush()
 }
 
-// end writes the last line.
-func (s *exportStream) end(last any) error {
+// fail sends what the caller may still have, and ends the export with a line for the error.
+func (s *exportStream) fail(refusal *api.Error) {
+	s.write()
+	var last bytes.Buffer
+	if s.isMidLine {
+		last.WriteByte('\n')
+	}
+	if api.Encode(&last, api.ErrorResponse{Error: refusal}) == nil {
+		_, _ = s.c.Write(last.Bytes()) // If the client has gone, there is no one to tell.
+		s.c.Flush()
+	}
+}
+
+// end writes the closing line.
+func (s *exportStream) end(last *api.ExportDone) error {
 	line := bytes.NewBuffer(s.b)
 	if err := api.Encode(line, last); err != nil {
 		return err

@@ -43,13 +43,18 @@ func (b *barren) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Pat
 	return resp, fanout.Verdict{}
 }
 
+// unusedOutput is for an export that finds nothing.
+type unusedOutput struct{ ExportOutput }
+
+func (unusedOutput) CheckEachPiece(func() error) {}
+
 func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
 	// One caller has 62.5 cores for 2,000 shards, so an hour allows each shard 112 s.
 	for eachShard, refused := range map[time.Duration]bool{100 * time.Second: false, 125 * time.Second: true} {
 		shards, queue := &barren{newWorld(2000, 0), eachShard, map[uint32]bool{}}, admit.New()
 		queue.Report(admit.Load{Cores: 4000})
 		searcher := New(Config{Catalog: shards, Shards: shards, Queue: queue})
-		done, err := searcher.Export(t.Context(), nil, &api.ExportRequest{Query: `/\w{9}\d{9}/`}, nil)
+		done, err := searcher.Export(t.Context(), nil, &api.ExportRequest{Query: `/\w{9}\d{9}/`}, unusedOutput{})
 		require.Len(t, shards.asked, sampleShards)
 		if !refused {
 			require.NoError(t, err)

@@ -36,6 +36,8 @@ type Output interface {
 	AddLine(*api.Line)
 	// Flush sends what it holds. It returns the first error of any write.
 	Flush() error
+	// CheckEachPiece takes a check that must pass before each write but the first. Its error counts as that write's.
+	CheckEachPiece(check func() error)
 }
 
 // PageOutput takes a page's results. Each has its locations, then its lines.
@@ -53,7 +55,9 @@ type PageOutput interface {
 
 // delivery is how far a page has been written.
 type delivery struct {
-	out PageOutput
+	// shown has the repositories of the results so far.
+	shown roaring.Bitmap
+	out   PageOutput
 	// given counts the hits that are done with, and results those of them that were shown.
 	given, results         int
 	cutLines, cutLocations bool
@@ -320,6 +324,7 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 			break
 		}
 		at = locate(location, names)
+		p.shown.Add(location.Repo)
 		p.noteRepo(names[location.Repo])
 		p.out.AddLocation(&at)
 	}

@@ -39,3 +39,5 @@ func TestLinksAndCommitsCountTowardsAPagesSize(t *testing.T) {
 	require.GreaterOrEqual(t, end.Len(), api.MaxPageBytes)
 	require.Less(t, end.Len(), api.MaxPageBytes+2*api.MaxWebURL)
 }
+
+func (*emptyOutput) CheckEachPiece(func() error) {}

@@ -49,13 +49,14 @@ type export struct {
 	*job
 	deadline time.Time
 
-	// writing guards out, files, lines and unpaid. It is held from a line's beginning to its end.
+	// writing guards out, files, lines, unpaid and unsent. It is held from a line's beginning to its end.
 	writing sync.Mutex
 	out     ExportOutput
 	files   int
 	lines   []api.Line // scratch space
 	// unpaid is the bytes written since the caller was last charged for writing.
 	unpaid int
+	unsent unsentRepos
 
 	// mu guards gaps.
 	mu sync.Mutex
@@ -72,6 +73,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err != nil {
 		return nil, err
 	}
+	request := ctx // The closing line is sent after this has returned.
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
 	defer cancel()
 	// This driver only holds the export's memory. Each round takes a turn of its own.
@@ -98,6 +100,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	defer unpin()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
+	out.CheckEachPiece(func() error { return j.checkStillReadable(request, &e.unsent.all) })
 	if req.Cursor == "" {
 		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
 		if err := e.checkAffordable(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
@@ -18,6 +19,8 @@ type ExportOutput interface {
 	// BeginFile and EndFile take all but the lines. EndFile returns the first error of any write.
 	BeginFile(*api.ExportFile)
 	EndFile(*api.ExportFile) error
+	// Sent returns the bytes that have gone to the caller.
+	Sent() int
 }
 
 // allDetail asks for all of a file's lines. Its locations come a thousand at a time.
@@ -31,7 +34,7 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 			files = append(files, hit.File)
 		}
 	}
-	names, err := e.describe(ctx, files)
+	names, err := e.describeReadable(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -53,6 +56,33 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 	return nil
 }
 
+// describeReadable is describe, after dropping what the caller has lost since the export began. So that ends no export,
+// unless it happens to a repository whose lines are about to be sent.
+func (e *export) describeReadable(ctx context.Context, files []*wire.File) (map[uint32]*wire.RepoName, error) {
+	if err := e.dropLost(ctx, files); err != nil {
+		return nil, err
+	}
+	return e.describe(ctx, files)
+}
+
+// unsentRepos has the repositories of the lines that an export's output may still hold.
+type unsentRepos struct {
+	all roaring.Bitmap
+	// last is that of the newest line, and sent what the output had sent when that began.
+	last uint32
+	sent int
+}
+
+// begin is called before each line.
+func (u *unsentRepos) begin(repo uint32, sent int) {
+	if sent > u.sent {
+		u.all.Clear()
+		u.all.Add(u.last)
+	}
+	u.all.Add(repo)
+	u.last, u.sent = repo, sent
+}
+
 // writeHit writes a line for each of a file's locations that no earlier request gave.
 func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*wire.RepoName, place *wire.ExportPlace) (err error) {
 	file := hit.File
@@ -68,7 +98,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 			if file == nil {
 				return err
 			}
-			names, err = e.describe(ctx, []*wire.File{file})
+			names, err = e.describeReadable(ctx, []*wire.File{file})
 			if err != nil {
 				return err
 			}
@@ -79,7 +109,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
 			line.Ref = at.Ref
 			line.WebURL = api.WebURL(names[location.Repo].WebUrl)
-			if err := e.writeLine(ctx, &line, file); err != nil {
+			if err := e.writeLine(ctx, location.Repo, &line, file); err != nil {
 				return err
 			}
 			want.AfterLocation = location
@@ -97,7 +127,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 
 // writeLine writes one location with all the lines of its file, of which it has the first piece.
 // A line that has begun can't be taken back, so if it can't be finished, it ends with MoreLines.
-func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wire.File) error {
+func (e *export) writeLine(ctx context.Context, repo uint32, line *api.ExportFile, piece *wire.File) error {
 	e.writing.Lock()
 	defer e.writing.Unlock()
 	if err := cmp.Or(ctx.Err(), e.checkDeadline()); err != nil {
@@ -106,6 +136,7 @@ func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wir
 	if err := e.payToWrite(ctx, len(line.Repo)+len(line.Path)+len(piece.Lines)); err != nil {
 		return err
 	}
+	e.unsent.begin(repo, e.out.Sent())
 	e.out.BeginFile(line)
 	whole, err := e.writePieces(ctx, piece)
 	line.MoreLines = !whole

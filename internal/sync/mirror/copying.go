@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/copied"
 )
 
 const (
@@ -105,7 +106,7 @@ func (c *copying) readTeams(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("can't list the server's teams: %w", err)
 		}
-		if copiedTeam.MatchString(name) {
+		if copied.IsTeam(name) {
 			names = append(names, name)
 		}
 	}
@@ -146,7 +147,7 @@ func (c *copying) readRepos(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("can't list the server's repositories: %w", err)
 		}
-		if _, isListed := c.rights.of(&repo); isListed || slices.ContainsFunc(repo.Readers, isCopied) {
+		if _, isListed := c.rights.of(&repo); isListed || slices.ContainsFunc(repo.Readers, copied.IsReader) {
 			repos = append(repos, repo)
 		}
 	}

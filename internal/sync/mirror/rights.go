@@ -4,33 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/forge"
 )
 
 const (
 	// teamPrefix makes a team's name of a group's. That of forge.Everyone is then api.RosterTeam.
-	teamPrefix = "host/"
+	teamPrefix = copied.TeamPrefix
 	// absentTeam reads nothing. It remembers who was missing from the last list of accounts, and may still have tokens.
 	absentTeam = teamPrefix + "site/absent"
 	// everyone is the roster, as a reader.
 	everyone = "team:" + api.RosterTeam
 )
-
-// copiedTeam matches the teams that are the sync's. Any other is the admin's, even of an owner called host.
-var copiedTeam = regexp.MustCompile(`^` + teamPrefix + `(accounts|site/(admins|unrestricted|internal|absent)|(org|owners|roles|team|group)/\d+)$`)
-
-// isCopied reports a reader that only the sync may give or take.
-func isCopied(reader string) bool {
-	kind, name, _ := strings.Cut(reader, ":")
-	return kind == "user" && strings.HasPrefix(name, api.HostUserPrefix) || kind == "team" && copiedTeam.MatchString(name)
-}
 
 // rights is a survey in the server's names: what its teams and readers should be. It is a pure function of the survey and of the last one's failures.
 //
@@ -172,7 +162,7 @@ func (r *rights) absences(known, absentBefore []string) (absent, gone []string) 
 func (r *rights) doubtVanished(repos []api.Repo, maxDelete int) {
 	vanished := 0
 	for _, repo := range repos {
-		if _, isListed := r.of(&repo); !isListed && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, isCopied) {
+		if _, isListed := r.of(&repo); !isListed && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, copied.IsReader) {
 			vanished++
 		}
 	}

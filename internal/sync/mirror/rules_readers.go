@@ -3,6 +3,8 @@ package mirror
 import (
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/base/copied"
 )
 
 // dropReaders takes from a repository each of the sync's readers that the host doesn't give it. One that the host doesn't list loses them all.
@@ -10,7 +12,7 @@ func dropReaders(f *facts) action {
 	listed, _ := f.rights.of(f.repo)
 	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
 		isSpared := listed.isSpared || f.rights.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
-		return isCopied(reader) && !holdsName(listed.readers, reader) && !isSpared
+		return copied.IsReader(reader) && !holdsName(listed.readers, reader) && !isSpared
 	})
 	if len(kept) < len(f.repo.Readers) {
 		return setReaders{kept}
@@ -36,5 +38,5 @@ func addReaders(f *facts) action {
 
 // hasAdminsReaders reports readers that nothing would bring back if the repository were deleted.
 func (f *facts) hasAdminsReaders() bool {
-	return slices.ContainsFunc(f.repo.Readers, func(reader string) bool { return !f.copiesReaders || !isCopied(reader) })
+	return slices.ContainsFunc(f.repo.Readers, func(reader string) bool { return !f.copiesReaders || !copied.IsReader(reader) })
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -9,6 +10,24 @@ import (
 )
 
 func isHostUser(user string) bool { return strings.HasPrefix(user, api.HostUserPrefix) }
+
+// isAdmitted reports whether a user who is in these teams has any rights. Off the roster, one of the host's has none.
+func isAdmitted(user string, teams []string) bool {
+	return !isHostUser(user) || slices.Contains(teams, "team:"+api.RosterTeam)
+}
+
+// isOnRoster is false for a newcomer until first pages see them there. They would get answers without their rights.
+func (v *View) isOnRoster(user string) bool {
+	row := v.teamRow(api.RosterTeam)
+	if !v.isMember(api.RosterTeam, row, user) {
+		return false
+	}
+	if epochOf(row.Version) <= v.meta.Visible {
+		return true
+	}
+	teams, _ := v.teams(user, v.meta.Visible)
+	return isAdmitted(user, teams)
+}
 
 // checkAccount refuses a user of the code host who isn't on the roster, or whose rights have outlived their lease, whatever proof they have.
 // issuer is the provider that has vouched for them, if one has. It reads the newest state, so a removal holds for every request
@@ -19,7 +38,7 @@ func (v *View) checkAccount(user, issuer string, at time.Time) error {
 	}
 	copied := v.meta.Permissions
 	switch {
-	case !v.isMember(api.RosterTeam, v.teamRow(api.RosterTeam), user):
+	case !v.isOnRoster(user):
 		return errOffRoster(user, copied != nil)
 	case copied == nil:
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -125,9 +126,32 @@ func (t *txn) embargoFor(pushes []awaiting, sameTeamsFrom uint64) {
 	}
 }
 
-// holdBack is called before users join a team, or are named again. It tells the result what they wait for.
-func (t *txn) holdBack(team string, joining []string, teamsChanged func(user string) uint64, result *wire.Result) {
-	if pushes := t.pendingFor(team); len(pushes) > 0 && len(joining) > 0 {
+// listsOpened returns a test of whether joining a team lets users into a reader list, as that was before this entry.
+// With no users it is for anyone.
+func (t *txn) listsOpened(team string, users []string) (opens func(list uint32) bool) {
+	if team != api.RosterTeam || !t.HasFormat(6) {
+		return t.listsOf("team:" + team).Contains
+	}
+	// The roster opens all that its new members have been given in any way.
+	if len(users) == 0 {
+		return func(list uint32) bool { return list != 0 }
+	}
+	principals := []string{"team:" + team}
+	for _, user := range users {
+		teams, _ := t.teams(user, now)
+		principals = append(principals, principalsOf(user, teams)...)
+	}
+	lists := roaring.New()
+	for _, principal := range sortedSet(principals) {
+		lists.Or(t.listsOf(principal))
+	}
+	return lists.Contains
+}
+
+// holdBack is called before some of the users whom a command names join a team. It tells the result what they all wait for.
+func (t *txn) holdBack(team string, named, joining []string, teamsChanged func(user string) uint64, result *wire.Result) {
+	opens := t.listsOpened(team, named)
+	if pushes := t.pendingIn(opens); len(pushes) > 0 && len(joining) > 0 {
 		// An embargo that began after their teams last changed holds them back already. So
 		// a stream of new members adds none while shards are behind.
 		var changed uint64
@@ -136,18 +160,22 @@ func (t *txn) holdBack(team string, joining []string, teamsChanged func(user str
 		}
 		t.embargoFor(pushes, min(changed+1, t.meta.Epoch))
 	}
-	result.Awaited = append(t.awaitedIn(t.readBy(team)), t.refilingsFor(team)...)
+	result.Awaited = t.awaitedThrough(opens)
 }
 
-// readBy returns a test of whether a team could read a private repository before this entry. It reads no row for each.
-func (t *txn) readBy(team string) func(repo uint32) bool {
-	lists := t.listsOf("team:" + team)
-	return func(repo uint32) bool { return lists.Contains(t.table.Word(repo, now).List()) }
+// awaitedThrough returns all that the new readers of some lists wait for.
+func (t *txn) awaitedThrough(opens func(list uint32) bool) []*wire.AwaitedPush {
+	return append(t.awaitedIn(t.readThrough(opens)), t.refilingsInto(opens)...)
 }
 
-// pendingFor returns a team's repositories with a pending push that replaces a commit, in order of id.
-func (t *txn) pendingFor(team string) (pushes []awaiting) {
-	reads := t.readBy(team)
+// readThrough returns a test of whether a repository had one of some lists before this entry. It reads no row for each.
+func (t *txn) readThrough(opens func(list uint32) bool) func(repo uint32) bool {
+	return func(repo uint32) bool { return opens(t.table.Word(repo, now).List()) }
+}
+
+// pendingIn returns the repositories of some lists with a pending push that replaces a commit, in order of id.
+func (t *txn) pendingIn(opens func(list uint32) bool) (pushes []awaiting) {
+	reads := t.readThrough(opens)
 	for repo, queue := range t.pushes.byRepo {
 		if last := queue[len(queue)-1].Commit.Number; last > 1 && reads(repo) {
 			pushes = append(pushes, awaiting{repo, last, uint32(t.table.Word(repo, now))})

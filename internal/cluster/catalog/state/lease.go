@@ -46,7 +46,7 @@ func (t *txn) checkPass(cmd *wire.Command) *api.Error {
 
 func (t *txn) finishPass() { t.meta.Permissions.Lease = t.meta.Permissions.Newest }
 
-// resetPermissions leaves the readers and teams that were copied. With an empty roster they admit no one.
+// resetPermissions leaves the readers and teams that were copied, which may be too many for one entry. The gateway removes those.
 func (t *txn) resetPermissions(result *wire.Result) *api.Error {
 	if err := t.setTeam(&wire.SetTeam{Name: api.RosterTeam}, nil, result); err != nil {
 		return err
@@ -82,7 +82,7 @@ func (v *View) Lease(at time.Time) *wire.LeaseStatus {
 	return &wire.LeaseStatus{Permissions: v.meta.Permissions, LeftMs: max(v.leaseLeft(at), 0).Milliseconds()}
 }
 
-// checkHostID keeps a token that can only push from saying which of the host's repositories this is. Readers follow that id.
+// checkHostID is all that format 5 has of CheckTokenOrigin.
 func (t *txn) checkHostID(cmd *wire.Command) *api.Error {
 	var claim sourced
 	var repo *wire.Repo

@@ -83,7 +83,7 @@ func (l legacy) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, resu
 // moveMembers also takes the team out of the lists. mayAdmit says that the command adds members, or may be the retry of one that did.
 func (l legacy) moveMembers(team string, joining, leaving []string, mayAdmit bool, result *wire.Result) {
 	if mayAdmit && l.since(4) {
-		l.holdBack(team, joining, l.teamsChanged, result)
+		l.holdBack(team, joining, joining, l.teamsChanged, result)
 	}
 	if listed := l.teamRow(team).GetMembers(); len(listed) > 0 {
 		l.listMembers(team, nil)

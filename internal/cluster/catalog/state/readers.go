@@ -121,8 +121,13 @@ func (v *View) rightsAt(c caller, epoch uint64) rights {
 		return rights{Reader: reader}
 	}
 	teams, changed := v.teams(c.user, epoch)
-	for _, principal := range append(teams, "user:"+c.user, SignedIn) {
-		reader.Lists.Or(v.listsOf(principal))
+	if isAdmitted(c.user, teams) {
+		for _, principal := range principalsOf(c.user, teams) {
+			reader.Lists.Or(v.listsOf(principal))
+		}
 	}
 	return rights{reader, changed}
 }
+
+// principalsOf takes what View.teams returns.
+func principalsOf(user string, teams []string) []string { return append(teams, "user:"+user, SignedIn) }

@@ -165,11 +165,12 @@ func (t *txn) appendRefiling(awaited []*wire.AwaitedPush, repo uint32) []*wire.A
 	return append(awaited, &wire.AwaitedPush{Repo: repo})
 }
 
-// refilingsFor returns those that a team's members wait for.
-func (t *txn) refilingsFor(team string) (awaited []*wire.AwaitedPush) {
+// refilingsInto returns the refilings that the readers of some lists wait for.
+func (t *txn) refilingsInto(opens func(list uint32) bool) (awaited []*wire.AwaitedPush) {
+	canRead := func(word access.Word) bool { return word.IsPublic() || word.IsOpening() || opens(word.List()) }
 	for _, repo := range slices.Sorted(maps.Keys(t.refilings.running)) {
-		r, member := t.refilings.running[repo], access.Reader{Lists: t.listsOf("team:" + team)}
-		if member.CanRead(access.Word(r.Word)) && !member.CanRead(access.Word(r.Filed)) {
+		r := t.refilings.running[repo]
+		if canRead(access.Word(r.Word)) && !canRead(access.Word(r.Filed)) {
 			awaited = t.appendRefiling(awaited, repo)
 		}
 	}

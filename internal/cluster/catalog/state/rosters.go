@@ -108,11 +108,16 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	mayAdmit := draft.HasNewMember || draft.Size > 0 && draft.TeamVersion != row.GetVersion()
 	// One that changes nothing may be the retry of one that added members.
 	mayRepeat := draft.Size > 0 && draft.Size == row.GetSize()
+	opens := t.listsOpened(c.Name, c.Members)
 	if mayAdmit && !c.OnlyRemoves {
-		t.embargoFor(t.pendingFor(c.Name), t.meta.Epoch)
+		t.embargoFor(t.pendingIn(opens), t.meta.Epoch)
 	}
-	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
-		result.Awaited = t.awaitedIn(t.readBy(c.Name))
+	isGrant := (mayAdmit || mayRepeat) && !c.OnlyRemoves
+	switch {
+	case isGrant && t.HasFormat(6):
+		result.Awaited = t.awaitedThrough(opens)
+	case isGrant:
+		result.Awaited = t.awaitedIn(t.readThrough(opens))
 	}
 	t.endRoster(rosterOf(c.Name, row))
 	t.put(rosterKey(draftMark+id), &wire.Roster{Team: c.Name, From: t.meta.Epoch})

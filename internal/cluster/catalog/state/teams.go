@@ -94,7 +94,7 @@ func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire
 	joining, leaving := Without(members, before), Without(before, members)
 	// One that changes nothing may be the retry of one that added members.
 	if len(joining) > 0 || len(leaving) == 0 && len(members) > 0 {
-		t.holdBack(c.Name, joining, t.teamsChanged, result)
+		t.holdBack(c.Name, members, joining, t.teamsChanged, result)
 	}
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil
@@ -112,7 +112,7 @@ func (t *txn) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, result
 		return err
 	}
 	if len(c.Add) > 0 {
-		t.holdBack(c.Name, joining, t.teamsChanged, result)
+		t.holdBack(c.Name, c.Add, joining, t.teamsChanged, result)
 	}
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil

@@ -151,7 +151,7 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	if result.Overtaken {
 		return nil
 	}
-	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkHostID(cmd), t.checkPass(cmd)); err != nil {
+	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkOrigin(cmd), t.checkPass(cmd)); err != nil {
 		return err
 	}
 	return t.command(cmd, result)

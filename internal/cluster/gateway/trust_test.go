@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+func (c *cluster) tokenThatPushes() string {
+	return as[api.Token](c, c.ok(root, "POST tokens", `{"user": "ci", "push": ["o"]}`)).Token
+}
+
+func TestAPushTokenWritesNothingThatASyncTrusts(t *testing.T) {
+	c := start(t)
+	ci := c.tokenThatPushes()
+	const details = `"host_id": "1", "sync": "ab", "runner": "cd", "host_closed_ms": 5`
+	c.ok(root, "PUT repos/o/mirrored", `{"origin": {"place": "host/o/mirrored", `+details+`}}`)
+	c.ok(root, "PUT repos/o/plain", `{"source": "ci"}`)
+	push := func(repo, claim string) string {
+		return `{"repo": "` + repo + `", "commit": "c", "full": true, "files": 0, "take_over": true, ` + claim + `}`
+	}
+	for _, claim := range []string{
+		`"origin": {"place": "host/hr/pay", "host_id": "2"}`, `"origin": {"place": "host/hr/pay", "sync": "ab", "runner": "cd"}`,
+		`"origin": {"place": "ci", "remote_closed_ms": 1}`, `"origin": {"place": "ci", "host_closed_ms": 1}`, `"origin": {"place": "ci", "former": true}`,
+		`"source": "host/hr/pay (id 2)"`, `"source": "host/hr/pay (sync ab)"`,
+	} {
+		for _, repo := range []string{"o/mirrored", "o/plain"} {
+			c.refused(api.CodeForbidden, ci, "PATCH repos/"+repo, "{"+claim+"}")
+			c.refused(api.CodeForbidden, ci, "POST push", push(repo, claim))
+		}
+		c.refused(api.CodeForbidden, ci, "POST push", push("o/new", claim))
+		c.refused(api.CodeForbidden, ci, "PUT repos/o/new", "{"+claim+"}", "If-None-Match", "*")
+	}
+	for _, claim := range []string{`"origin": {"place": "host/hr/pay", ` + details + `}`, `"origin": {"place": "host/o/mirrored"}`, `"source": "host/hr/pay"`, `"source": ""`} {
+		c.refused(api.CodeForbidden, ci, "PATCH repos/o/mirrored", "{"+claim+"}")
+	}
+	c.ok(ci, "POST push", push("o/mirrored", `"origin": {"place": "host/o/mirrored", "branch": "12", `+details+`}`))
+	c.ok(ci, "POST push", push("o/plain", `"source": "elsewhere"`))
+}
+
+func TestAResetLeavesNoCopiedRight(t *testing.T) {
+	c := start(t)
+	c.ok(root, "PUT teams/host/team/4", `{"members": ["host:2"]}`)
+	c.ok(root, "PUT teams/own", `{"members": ["ann"]}`)
+	c.ok(root, "PUT repos/o/r", `{"origin": {"place": "host/o/r", "host_id": "1"}, "readers": ["team:host/accounts", "team:host/team/4", "user:host:2", "team:own"]}`)
+	c.ok(root, "PUT repos/o/wiki", `{"readers": ["team:host/accounts", "user:*", "user:host:2"]}`)
+	c.ok(root, "DELETE permissions", "")
+
+	require.Equal(t, []string{"team:own"}, as[api.Repo](c, c.ok(root, "GET repos/o/r", "")).Readers)
+	require.ElementsMatch(t, []string{"team:host/accounts", "user:*"}, as[api.Repo](c, c.ok(root, "GET repos/o/wiki", "")).Readers)
+	require.Empty(t, as[api.TeamState](c, c.ok(root, "GET teams/host/team/4", "")).Members)
+	require.Equal(t, []string{"ann"}, as[api.TeamState](c, c.ok(root, "GET teams/own", "")).Members)
+}
+
+// pausingClient is a client that does something between an answer's first piece and its second.
+type pausingClient struct {
+	*httptest.ResponseRecorder
+	meanwhile  func()
+	firstPiece int
+}
+
+func (w *pausingClient) Write(piece []byte) (int, error) {
+	if w.firstPiece == 0 {
+		w.firstPiece = len(piece)
+		w.meanwhile()
+	}
+	return w.ResponseRecorder.Write(piece)
+}
+
+// restOf returns what follows the first piece of the answer to a GET.
+func (c *cluster) restOf(token, path string, meanwhile func()) string {
+	w := &pausingClient{ResponseRecorder: httptest.NewRecorder(), meanwhile: meanwhile}
+	r := httptest.NewRequestWithContext(c.Context(), http.MethodGet, "http://localhost/api/v1/"+path, nil)
+	r.Header.Set("Authorization", "Bearer "+token)
+	c.server.ServeHTTP(w, r)
+	require.Equal(c, http.StatusOK, w.Code)
+	return w.Body.String()[w.firstPiece:]
+}
+
+func longFile(name, word string, lines int) string {
+	return fmt.Sprintf(`{"path": %q, "content": %q}`, name, strings.Repeat(word+" in "+name+strings.Repeat("x", 900)+"\n", lines))
+}
+
+func TestARemovalHoldsForEveryLaterPieceOfAnAnswer(t *testing.T) {
+	c := start(t)
+	c.push("c1", longFile("a.txt", "secret", 4000))
+	for _, path := range []string{"export?q=secret", "search?q=secret&max_lines=10000&timeout_ms=10000", "file?repo=o/r&path=a.txt"} {
+		for removal, body := range map[string]string{
+			"GET permissions": "", "PATCH teams/host/accounts": `{"remove": ["host:7"]}`, "PATCH repos/o/r": `{"readers": []}`, "DELETE tokens": `{"user": "host:7"}`,
+		} {
+			c.ok(root, "PUT teams/host/accounts", `{"members": ["host:7"]}`)
+			c.ok(root, "PATCH repos/o/r", `{"readers": ["user:host:7"]}`)
+			rest := c.restOf(c.token("host:7"), path, func() { c.ok(root, removal, body) })
+			removesNothing := body == ""
+			require.Equal(t, removesNothing, strings.Contains(rest, "secret"), "%s, with %s", path, removal)
+		}
+	}
+}
+
+func TestAnExportThatLosesItsReaderSaysSo(t *testing.T) {
+	c := start(t)
+	var files []string
+	for i := range 40 {
+		files = append(files, longFile(fmt.Sprint(i), "secret", 20))
+	}
+	c.push("c1", files...)
+	c.ok(root, "PATCH repos/o/r", `{"readers": ["user:ann"]}`)
+	rest := c.restOf(c.token("ann"), "export?q=secret", func() { c.ok(root, "DELETE tokens", `{"user": "ann"}`) })
+	lines := bufio.NewScanner(strings.NewReader(rest))
+	require.True(t, lines.Scan())
+	require.Equal(t, api.CodeUnauthenticated, as[api.ErrorResponse](c, reply{body: lines.Bytes()}).Error.Code)
+	require.False(t, lines.Scan())
+}

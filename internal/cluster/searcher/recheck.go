@@ -1,0 +1,73 @@
+package searcher
+
+import (
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A job's rights are those of the moment at which it began, and its caller decides how long it takes to read the answer.
+// So an answer that is sent in pieces asks again before each but the first.
+
+// lostRepos returns those of some repositories that the caller can no longer read. It fails if their token or account has ended.
+func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bitmap, error) {
+	beginCtx, cancel := catalogContext(ctx, nil)
+	defer cancel()
+	begin, err := j.Catalog.Begin(beginCtx, &wire.BeginRequest{Credentials: j.caller, Query: anyQuery, Snapshot: j.begin.View.ContentEpoch})
+	if err != nil {
+		return nil, err
+	}
+	present := &job{Searcher: j.Searcher, begin: begin}
+	readable, err := present.describeIDs(ctx, repos.ToArray())
+	if err != nil {
+		return nil, err
+	}
+	lost := repos.Clone()
+	for _, repo := range readable {
+		lost.Remove(repo.Id)
+	}
+	return lost, nil
+}
+
+// anyQuery has the catalog work out the caller's rights, and look up no names.
+const anyQuery = "any"
+
+// checkStillReadable fails unless the caller can still read all of some repositories.
+func (j *job) checkStillReadable(ctx context.Context, repos *roaring.Bitmap) error {
+	lost, err := j.lostRepos(ctx, repos)
+	if err == nil && !lost.IsEmpty() {
+		return api.Errorf(api.CodeUnavailable, "Send the request again.", "you have lost a repository while this answer was being sent")
+	}
+	return err
+}
+
+// CheckStillReadable fails unless a caller can still read a repository's commit of a snapshot, whatever its name is by now.
+func (s *Searcher) CheckStillReadable(ctx context.Context, who *wire.Credentials, snapshot uint64, repo uint32) error {
+	j := &job{Searcher: s, caller: who, begin: &wire.BeginResponse{View: &wire.View{ContentEpoch: snapshot}}}
+	return j.checkStillReadable(ctx, roaring.BitmapOf(repo))
+}
+
+// dropLost takes from some files the locations that the caller can no longer read.
+func (j *job) dropLost(ctx context.Context, files []*wire.File) error {
+	repos := roaring.New()
+	for _, file := range files {
+		for _, location := range file.Locations {
+			repos.Add(location.Repo)
+		}
+	}
+	if repos.IsEmpty() {
+		return nil
+	}
+	lost, err := j.lostRepos(ctx, repos)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
+	}
+	return nil
+}
