@@ -30,7 +30,7 @@ func TestOnlyAnExportThatWasAdmittedCanBeResumed(t *testing.T) {
 		w := endless{newWorld(1, 0)}
 		export := func(signer *rpc.Signer, query, cursor string) (*api.ExportDone, error) {
 			gateway := New(Config{Catalog: w, Shards: w, Queue: admit.New(), Signer: signer})
-			return gateway.Export(t.Context(), nil, &api.ExportRequest{Query: query, Cursor: cursor, TimeoutMS: 1}, nil)
+			return gateway.Export(t.Context(), nil, &api.ExportRequest{Query: query, Cursor: cursor, TimeoutMS: 1}, unusedOutput{})
 		}
 		old := rpc.NewSigner("old")
 		first, err := export(old, w.query, "")

@@ -113,7 +113,7 @@ func TestShardsAreNotCalledMissingForASnapshotThatHasJustExpired(t *testing.T) {
 		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "a search: %v", err)
 		_, err = searcher().Count(t.Context(), nil, &api.CountRequest{Query: "needle", Snapshot: snapshot, TimeoutMS: 1000})
 		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "a count: %v", err)
-		_, err = searcher().Export(t.Context(), nil, &api.ExportRequest{Query: "needle", Snapshot: snapshot}, nil)
+		_, err = searcher().Export(t.Context(), nil, &api.ExportRequest{Query: "needle", Snapshot: snapshot}, unusedOutput{})
 		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "an export: %v", err)
 	})
 }

@@ -57,7 +57,7 @@ func TestHalvesGoOnWithAnExportWhereTheirParentStopped(t *testing.T) {
 		gateway := New(Config{Catalog: w, Shards: w, Queue: admit.New()})
 		export := func(cursor string) string {
 			clear(w.began)
-			done, err := gateway.Export(t.Context(), nil, &api.ExportRequest{Query: w.query, Cursor: cursor, TimeoutMS: 3000}, nil)
+			done, err := gateway.Export(t.Context(), nil, &api.ExportRequest{Query: w.query, Cursor: cursor, TimeoutMS: 3000}, unusedOutput{})
 			require.NoError(t, err)
 			return done.Cursor
 		}

@@ -46,6 +46,37 @@ type Repo struct {
 	Private        bool
 	Fork, Archived bool
 	Stars          int
+	Reach          Reach
+}
+
+// Reach is how far a repository's visibility opens its code, besides to those who were given it. A greater one includes a lesser.
+type Reach int
+
+// The reaches.
+const (
+	OnlyGranted Reach = iota
+	OwnersMembers
+	SignedIn
+	Strangers
+)
+
+// reachOf takes a host's word for a visibility.
+func reachOf(visibility string) Reach {
+	return map[string]Reach{"internal": SignedIn, "limited": SignedIn, "public": Strangers}[strings.ToLower(visibility)]
+}
+
+func giteaReach(isPrivate bool, ownersVisibility string) Reach {
+	if isPrivate {
+		return OnlyGranted
+	}
+	return max(OwnersMembers, reachOf(ownersVisibility))
+}
+
+func gitLabReach(visibility, codeAccess string) Reach {
+	if codeAccess == "private" {
+		return OnlyGranted
+	}
+	return reachOf(visibility)
 }
 
 // hostAPI is what differs between the kinds of host.

@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -96,7 +97,7 @@ func fromGitHub(r *github.Repository) Repo {
 	public := r.Private != nil && !*r.Private && (r.Visibility == nil || *r.Visibility == "public")
 	return Repo{
 		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(), SSHURL: r.GetSSHURL(),
-		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(),
+		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(), Reach: reachOf(r.GetVisibility()),
 	}
 }
 
@@ -174,6 +175,7 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	return Repo{
 		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace, SSHURL: p.SSHURLToRepo,
 		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount),
+		Reach: gitLabReach(string(p.Visibility), string(p.RepositoryAccessLevel)),
 	}
 }
 
@@ -224,10 +226,11 @@ func fromGitea(r *gitea.Repository) Repo {
 		return Repo{}
 	}
 	// Gitea marks a repository neither private nor internal when its owner is for signed-in users only.
-	public := !r.Private && !r.Internal && r.Owner != nil && r.Owner.Visibility == gitea.VisibleTypePublic
+	owner := cmp.Or(r.Owner, &gitea.User{})
+	public := !r.Private && !r.Internal && owner.Visibility == gitea.VisibleTypePublic
 	return Repo{
 		ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, SSHURL: r.SSHURL,
-		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars,
+		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars, Reach: giteaReach(r.Private, string(owner.Visibility)),
 	}
 }
 

@@ -34,6 +34,8 @@ type rest struct {
 	kind   Kind
 	// ignoresTotals has listings go by their links alone. Gitea's totals count repositories that a lesser token isn't shown.
 	ignoresTotals bool
+	// totalsDrift has listings go on until a page is empty. Gitea's totals for a team are stored counts, which parallel changes leave wrong for good.
+	totalsDrift bool
 	// pace is nil if requests needn't wait for each other.
 	pace *rate.Limiter
 }
@@ -73,7 +75,7 @@ func get[T any](ctx context.Context, r rest, path string) (object T, _ http.Head
 	return object, header, atPath(path, err)
 }
 
-// list reads every page of a listing of objects that have ids. It is whole, or it is an error.
+// list reads every page of a listing of objects that have ids. It has all that exist throughout, or it is an error.
 func list[T any](ctx context.Context, r rest, path string) (items []T, err error) {
 	for range listingTries {
 		items, err = listOnce[T](ctx, r, path)
@@ -105,14 +107,15 @@ func listOnce[T any](ctx context.Context, r rest, first string) (items []T, _ er
 	}
 	firstQuery := strings.TrimPrefix(fmt.Sprintf("%s&%s=%d", own, sizeParam, pageSize), "&")
 	// Gitea gives some listings whole, and with no bound, unless a page is named.
-	query, seen, firstTotal := firstQuery+"&page=1", map[int64]bool{}, 0
+	query, seen := firstQuery+"&page=1", map[int64]bool{}
+	var firstTotal, lastTotal, rows int
 	for number := 1; number <= maxPages; number++ {
 		page, err := r.readPage(ctx, path+"?"+query)
 		if err != nil {
 			return nil, err
 		}
 		if number == 1 {
-			firstTotal = page.total
+			firstTotal, lastTotal = page.total, page.total
 		}
 		before := len(items)
 		for _, text := range page.items {
@@ -128,15 +131,21 @@ func listOnce[T any](ctx context.Context, r rest, first string) (items []T, _ er
 				seen[key.ID], items = true, append(items, item)
 			}
 		}
-		hasTotal, hasGrown := page.total != noTotal, len(items) > before
+		rows += len(page.items)
+		hasTotal := page.total != noTotal
+		// A deletion moves a row to a page that has been read. An insertion only repeats one, so the total may grow.
 		switch {
-		case page.total != firstTotal, hasTotal && len(items) > page.total:
+		case page.total < lastTotal:
 			return nil, errWrongTotal
-		case len(items) == page.total, !hasTotal && page.next == "":
+		case r.totalsDrift && len(items) == before && page.total == lastTotal:
 			return items, nil
-		case hasTotal && !hasGrown:
+		case r.totalsDrift:
+		case !hasTotal && page.next == "", rows == page.total && len(items) >= firstTotal:
+			return items, nil
+		case hasTotal && (rows >= page.total || len(page.items) == 0):
 			return nil, errWrongTotal
 		}
+		lastTotal = page.total
 		// Gitea has no link from a page of teams, members or collaborators.
 		query = cmp.Or(page.next, firstQuery+"&page="+strconv.Itoa(number+1))
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,8 +44,9 @@ type Survey struct {
 
 // Grant is who may read one repository.
 type Grant struct {
-	// Created and Path are as in Repo.
+	// Created, Path and Reach are as in Repo.
 	Created int64
+	Reach   Reach
 	Path    string
 	Groups  []string
 	Users   []int64
@@ -54,6 +56,9 @@ type Grant struct {
 
 // RepoPart is the name of a repository in Survey.Failed.
 func RepoPart(id int64) string { return partName("repo", id) }
+
+// OwnerPart is the name in Survey.Failed of an organisation that was named, and that the host doesn't find.
+func OwnerPart(name string) string { return "owner/" + name }
 
 func partName(kind string, id int64) string { return kind + "/" + strconv.FormatInt(id, 10) }
 
@@ -111,7 +116,7 @@ func (h *Host) rest(owner string) rest { return h.orgs[0].rest(owner, &h.request
 type Rank struct {
 	user    int64
 	isAdmin bool
-	// owners are the organisations to read at GitHub.
+	// owners are the organisations to read at GitHub, and at GitLab the top-level groups that may ban members.
 	owners []string
 }
 
@@ -133,9 +138,16 @@ func (h *Host) Check(ctx context.Context) (Rank, error) {
 
 // Survey reads the permissions with a token that has just been checked. It fails if the token's rank has changed by the end.
 func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
-	found := &findings{Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}}}
+	found := &findings{absent: map[string]error{}, Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}}}
 	if err := h.surveyor().survey(ctx, rank, found); err != nil {
 		return nil, h.explain(err)
+	}
+	if err := found.failAbsent(); err != nil {
+		return nil, h.explain(err)
+	}
+	// With no organisation left, nothing shows that the host is answering at all.
+	if !slices.ContainsFunc(h.orgs, func(o *Org) bool { return found.Failed[OwnerPart(o.name)] == nil }) {
+		return nil, h.explain(found.Failed[OwnerPart(h.orgs[0].name)])
 	}
 	after, err := h.Check(ctx)
 	if err != nil {
@@ -186,6 +198,8 @@ func (h *Host) explain(err error) error {
 type findings struct {
 	mu sync.Mutex
 	Survey
+	// absent has the parts for which the host answered 404. A proxy may answer so for any, so only a later listing proves that one has gone.
+	absent map[string]error
 }
 
 // update makes a change to the Survey.
@@ -196,14 +210,51 @@ func (f *findings) update(change func()) {
 }
 
 // notePart takes the outcome of reading one group or repository, and returns an error if that ends the survey.
-// One that the host no longer has is no failure, and admits no one.
 func (f *findings) notePart(name string, err error) error {
 	switch {
-	case err == nil, hasStatus(err, http.StatusNotFound):
+	case err == nil:
+		return nil
+	case hasStatus(err, http.StatusNotFound):
+		f.update(func() { f.absent[name] = err })
 		return nil
 	case errors.Is(err, ErrLimited), errors.Is(err, errKeepsLimiting), errors.Is(err, context.Canceled), hasStatus(err, http.StatusUnauthorized):
 		return err
 	}
+	return f.fail(name, err)
+}
+
+// lacks reports whether any part of a kind is absent.
+func (f *findings) lacks(kind string) bool {
+	for name := range f.absent {
+		if strings.HasPrefix(name, kind+"/") {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmGone takes a later listing of a kind of parts. An absent one that it lacks is no failure, and admits no one.
+func (f *findings) confirmGone(kind string, listed []int64) {
+	isListed := setOf(listed)
+	maps.DeleteFunc(f.absent, func(name string, _ error) bool {
+		number, isOfKind := strings.CutPrefix(name, kind+"/")
+		id, _ := strconv.ParseInt(number, 10, 64) // partName wrote it.
+		return isOfKind && !isListed[id]
+	})
+}
+
+// failAbsent ends a survey's reading: what is still absent has failed.
+func (f *findings) failAbsent() error {
+	for name, why := range f.absent {
+		if err := f.fail(name, why); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fail returns an error if a part's failure ends the survey.
+func (f *findings) fail(name string, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.Failed[name] = err
@@ -211,6 +262,27 @@ func (f *findings) notePart(name string, err error) error {
 		return fmt.Errorf("over %d teams and repositories fail, such as %w", maxFailedParts, err)
 	}
 	return nil
+}
+
+// listOfEach joins a listing of each organisation. One that was named, and that the host doesn't find, is a part that has failed.
+func listOfEach[T any](orgs []*Org, found *findings, listOf func(*Org) ([]T, error)) (all []T, _ error) {
+	for _, org := range orgs {
+		listed, err := listOf(org)
+		if hasStatus(err, http.StatusNotFound) && !org.isWholeHost() {
+			err = found.fail(OwnerPart(org.name), err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, listed...)
+	}
+	return all, nil
+}
+
+// isAbsent reports whether a host answers 404 for a path.
+func isAbsent(ctx context.Context, api rest, path string) bool {
+	_, _, err := get[identified](ctx, api, path)
+	return hasStatus(err, http.StatusNotFound)
 }
 
 // forEach reads several items at a time, until one fails.

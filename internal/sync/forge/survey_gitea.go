@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,12 +87,12 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 	if _, isListed := found.Accounts[rank.user]; !isListed {
 		return ErrLowRank
 	}
-	repos, err := g.listRepos(ctx)
+	repos, err := g.listRepos(ctx, found)
 	if err != nil {
 		return err
 	}
 	for _, repo := range repos {
-		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path}
+		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path, Reach: giteaReach(repo.Private, repo.Owner.Visibility)}
 	}
 	teamsOf, err := g.readOrgs(ctx, found)
 	if err != nil {
@@ -103,6 +104,9 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 		return found.notePart(RepoPart(repo.ID), g.readRepo(ctx, repo, teamsOf[repo.ID], found))
 	})
 	if err != nil {
+		return err
+	}
+	if err := g.confirmGroupsGone(ctx, found); err != nil {
 		return err
 	}
 	return g.confirmListing(ctx, teamsOf, found)
@@ -135,34 +139,51 @@ func (g giteaSurveyor) noteAccounts(users []giteaUser, found *findings) {
 	}
 }
 
-func (g giteaSurveyor) listRepos(ctx context.Context) (all []giteaRepo, _ error) {
-	for _, org := range g.orgs {
-		repos, err := list[giteaRepo](ctx, g.rest(""), giteaReposPath(org.name))
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, repos...)
-	}
-	return all, nil
+func (g giteaSurveyor) listRepos(ctx context.Context, found *findings) ([]giteaRepo, error) {
+	return listOfEach(g.orgs, found, func(org *Org) ([]giteaRepo, error) { return list[giteaRepo](ctx, g.rest(""), giteaReposPath(org.name)) })
 }
 
-func (g giteaSurveyor) listOrgs(ctx context.Context) (all []giteaOwner, _ error) {
+func (g giteaSurveyor) listOrgs(ctx context.Context, found *findings) ([]giteaOwner, error) {
 	if g.orgs[0].isWholeHost() {
 		return list[giteaOwner](ctx, g.rest(""), "admin/orgs")
 	}
-	for _, org := range g.orgs {
+	return listOfEach(g.orgs, found, func(org *Org) ([]giteaOwner, error) {
 		owner, _, err := get[giteaOwner](ctx, g.rest(""), "orgs/"+url.PathEscape(org.name))
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, owner)
+		return []giteaOwner{owner}, nil
+	})
+}
+
+// confirmGroupsGone lists the organisations and their teams again, if the host has failed to find any.
+func (g giteaSurveyor) confirmGroupsGone(ctx context.Context, found *findings) error {
+	if !found.lacks("org") && !found.lacks("teams") && !found.lacks("team") {
+		return nil
 	}
-	return all, nil
+	orgs, err := g.listOrgs(ctx, found)
+	if err != nil {
+		return err
+	}
+	var orgIDs, teamIDs []int64
+	err = forEach(ctx, orgs, func(ctx context.Context, org giteaOwner) error {
+		teams, err := list[identified](ctx, g.rest(""), "orgs/"+url.PathEscape(org.Name)+"/teams")
+		found.update(func() {
+			orgIDs = append(orgIDs, org.ID)
+			teamIDs = append(teamIDs, idsOf(teams)...)
+		})
+		// If its teams weren't listed the first time, no one can say which to spare.
+		return cmp.Or(err, found.absent[partName("teams", org.ID)])
+	})
+	found.confirmGone("org", orgIDs)
+	found.confirmGone("teams", orgIDs)
+	found.confirmGone("team", teamIDs)
+	return err
 }
 
 // readOrgs finds the organisations' groups, and returns the teams that read each repository's code.
 func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64][]string, error) {
-	orgs, err := g.listOrgs(ctx)
+	orgs, err := g.listOrgs(ctx, found)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +195,10 @@ func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64
 	err = forEach(ctx, orgs, func(ctx context.Context, org giteaOwner) error {
 		path := "orgs/" + url.PathEscape(org.Name)
 		own, err := list[giteaTeam](ctx, g.rest(""), path+"/teams")
-		if err != nil && !hasStatus(err, http.StatusNotFound) {
+		if hasStatus(err, http.StatusNotFound) {
+			return found.notePart(partName("teams", org.ID), err)
+		}
+		if err != nil {
 			return err
 		}
 		found.update(func() { teams = append(teams, own...) })
@@ -200,11 +224,13 @@ func (g giteaSurveyor) readTeam(ctx context.Context, team giteaTeam, teamsOf map
 	if !team.readsCode() {
 		return nil
 	}
-	repos, err := list[identified](ctx, g.rest(""), fmt.Sprintf("teams/%d/repos", team.ID))
+	api := g.rest("")
+	api.totalsDrift = true
+	repos, err := list[identified](ctx, api, fmt.Sprintf("teams/%d/repos", team.ID))
 	if err != nil || len(repos) == 0 {
 		return err
 	}
-	members, err := list[identified](ctx, g.rest(""), fmt.Sprintf("teams/%d/members", team.ID))
+	members, err := list[identified](ctx, api, fmt.Sprintf("teams/%d/members", team.ID))
 	if err != nil {
 		return err
 	}
@@ -267,7 +293,7 @@ func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, ac
 			Permission string     `json:"permission" need:"true"`
 			User       identified `json:"user" need:"true"`
 		}](ctx, g.rest(""), path+"/"+url.PathEscape(user.Login)+"/permission")
-		if err != nil && !hasStatus(err, http.StatusNotFound) {
+		if err != nil {
 			return nil, err
 		}
 		if isGiteaAccess(has.Permission) && has.User.ID == user.ID {
@@ -280,7 +306,7 @@ func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, ac
 // confirmListing lists the repositories again. Gitea is asked by paths, so what it said of a repository that has moved meanwhile may be
 // another's. And if a team has one that neither listing has, the token is limited to public ones.
 func (g giteaSurveyor) confirmListing(ctx context.Context, teamsOf map[int64][]string, found *findings) error {
-	again, err := g.listRepos(ctx)
+	again, err := g.listRepos(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -288,6 +314,7 @@ func (g giteaSurveyor) confirmListing(ctx context.Context, teamsOf map[int64][]s
 	for _, repo := range again {
 		paths[repo.ID] = repo.Path
 	}
+	found.confirmGone("repo", slices.Collect(maps.Keys(paths)))
 	for id := range teamsOf {
 		if found.Repos[id] == nil && paths[id] == "" {
 			return fmt.Errorf("a team has a repository that isn't listed, so %w", ErrLowRank)

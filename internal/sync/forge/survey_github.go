@@ -21,15 +21,16 @@ const (
 
 // A query has 20 teams, whose pages are often full, or 50 repositories, of which few have many collaborators.
 var (
-	orgMembers = connection{on: "Organization", field: "membersWithRole", edge: "role node { databaseId }"}
+	orgMembers = connection{on: "Organization", field: "membersWithRole", edge: "role node { databaseId login }"}
 	orgTeams   = connection{on: "Organization", field: "teams", edge: "node { id databaseId }"}
 	orgRepos   = connection{
 		on: "Organization", field: "repositories", arguments: ", ownerAffiliations: [OWNER], orderBy: {field: CREATED_AT, direction: ASC}",
 		edge: "node { id databaseId nameWithOwner createdAt visibility }",
 	}
-	teamMembers   = connection{on: "Team", field: "members", arguments: ", membership: ALL", edge: "node { databaseId }", batch: 20}
+	teamMembers   = connection{on: "Team", field: "members", arguments: ", membership: ALL", edge: "node { databaseId login }", batch: 20}
 	teamRepos     = connection{on: "Team", field: "repositories", edge: "node { databaseId }", batch: 20}
-	collaborators = connection{on: "Repository", field: "collaborators", arguments: ", affiliation: DIRECT", edge: "node { databaseId }", batch: 50}
+	collaborators = connection{on: "Repository", field: "collaborators", arguments: ", affiliation: DIRECT", edge: "node { databaseId login }", batch: 50}
+	allReaders    = connection{on: "Repository", field: "collaborators", arguments: ", affiliation: ALL", edge: "node { databaseId }"}
 	identities    = connection{
 		on: "OrganizationIdentityProvider", field: "externalIdentities",
 		edge: "node { user { databaseId } samlIdentity { nameId } scimIdentity { username } }",
@@ -42,6 +43,10 @@ var (
 // other mark. But only its advisory's people can read it, whatever the base permission says.
 var advisoryFork = regexp.MustCompile(`(?i)-ghsa(-[0-9a-z]{4}){3}(-\d+)?$`)
 
+// suspendedLogin matches the name that GitHub gives a managed user on suspending them: a hash, and on github.com the enterprise's code.
+// They stay in their organisations and teams, without access, and the cloud's API has no other mark.
+var suspendedLogin = regexp.MustCompile(`^[0-9a-f]{24,}(_[0-9A-Za-z]+)?$`)
+
 type gitHubSurveyor struct{ *Host }
 
 // gitHubEdge leads to a user, a team or a repository. Each connection selects some of its fields.
@@ -50,6 +55,7 @@ type gitHubEdge struct {
 	Node struct {
 		ID         int64      `json:"databaseId" need:"true"`
 		NodeID     string     `json:"id"`
+		Login      string     `json:"login"`
 		Path       string     `json:"nameWithOwner"`
 		Created    *time.Time `json:"createdAt"`
 		Visibility string     `json:"visibility"`
@@ -57,9 +63,12 @@ type gitHubEdge struct {
 	} `json:"node" need:"true"`
 }
 
+// idsAt leaves out managed users who are suspended.
 func idsAt(edges []gitHubEdge) (ids []int64) {
 	for _, edge := range edges {
-		ids = append(ids, edge.Node.ID)
+		if !suspendedLogin.MatchString(edge.Node.Login) {
+			ids = append(ids, edge.Node.ID)
+		}
 	}
 	return ids
 }
@@ -82,7 +91,8 @@ func (g gitHubSurveyor) rank(ctx context.Context) (rank Rank, _ error) {
 		rank.owners = append(rank.owners, owners...)
 	}
 	for _, owner := range rank.owners {
-		if err := g.checkOwner(ctx, owner); err != nil {
+		// The survey makes one that has been deleted a part that has failed.
+		if err := g.checkOwner(ctx, owner); err != nil && !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)) {
 			return rank, err
 		}
 	}
@@ -150,6 +160,9 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 		NodeID         string `json:"node_id" need:"true"`
 		BasePermission string `json:"default_repository_permission" need:"true"`
 	}](ctx, g.rest(owner), "orgs/"+url.PathEscape(owner))
+	if hasStatus(err, http.StatusNotFound) {
+		return found.fail(OwnerPart(owner), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -161,7 +174,8 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 	found.Groups[members] = idsAt(edges)
 	found.Groups[owners] = idsAt(slices.DeleteFunc(edges, func(member gitHubEdge) bool { return member.Role != "ADMIN" }))
 	var readAll []string
-	if slices.Contains([]string{"read", "write", "admin"}, org.BasePermission) {
+	membersReadAll := slices.Contains([]string{"read", "write", "admin"}, org.BasePermission)
+	if membersReadAll {
 		readAll = append(readAll, members)
 	}
 	found.Groups[roleHolders], err = g.listRoleHolders(ctx, owner)
@@ -171,12 +185,28 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 	if len(found.Groups[roleHolders]) > 0 {
 		readAll = append(readAll, roleHolders)
 	}
-	if err := g.readRepos(ctx, owner, org.NodeID, orgGroups{owners, members, readAll}, found); err != nil {
+	internal, err := g.readRepos(ctx, owner, org.NodeID, orgGroups{owners, readAll}, found)
+	if err != nil {
 		return err
 	}
 	if err := g.readTeams(ctx, owner, org.NodeID, found); err != nil {
 		return err
 	}
+	// Members of the enterprise's other organisations read internal repositories too, and are left out.
+	if !membersReadAll && len(internal) > 0 {
+		name := partName("internal", org.ID)
+		found.Groups[name], err = g.readInternalReaders(ctx, owner, found.Groups[members], internal, found)
+		if err := found.notePart(name, err); err != nil {
+			return err
+		}
+		for _, repo := range internal {
+			grant := found.Repos[repo.Node.ID]
+			grant.Groups = append(grant.Groups, name)
+		}
+	}
+	// These were asked for by GraphQL, whose word that a node has gone can't be a proxy's.
+	found.confirmGone("repo", nil)
+	found.confirmGone("team", nil)
 	return g.readSubjects(ctx, owner, subjects)
 }
 
@@ -189,6 +219,9 @@ func (g gitHubSurveyor) listRoleHolders(ctx context.Context, owner string) (ids 
 			BaseRole string `json:"base_role"`
 		} `json:"roles" need:"true"`
 	}](ctx, g.rest(owner), path)
+	if hasStatus(err, http.StatusNotFound) {
+		return nil, nil // An older Enterprise Server has no roles.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -196,34 +229,42 @@ func (g gitHubSurveyor) listRoleHolders(ctx context.Context, owner string) (ids 
 		if role.BaseRole == "" || role.BaseRole == "none" {
 			continue
 		}
-		users, err := list[identified](ctx, g.rest(owner), fmt.Sprintf("%s/%d/users", path, role.ID))
+		users, err := list[struct {
+			ID    int64
+			Login string
+		}](ctx, g.rest(owner), fmt.Sprintf("%s/%d/users", path, role.ID))
 		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, idsOf(users)...)
+		for _, user := range users {
+			if !suspendedLogin.MatchString(user.Login) {
+				ids = append(ids, user.ID)
+			}
+		}
 	}
 	return ids, nil
 }
 
 // orgGroups names an organisation's groups. readAll has those that read its ordinary repositories, besides the owners.
 type orgGroups struct {
-	owners, members string
-	readAll         []string
+	owners  string
+	readAll []string
 }
 
-// readRepos gives each repository the groups that read all, those that its visibility admits, and its collaborators.
-func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, groups orgGroups, found *findings) error {
+// readRepos gives each repository the groups that read all, everyone if it is public, and its collaborators. It returns the internal ones.
+func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, groups orgGroups, found *findings) (internal []gitHubEdge, _ error) {
 	repos, err := readOne[gitHubEdge](ctx, g.graph(owner), orgRepos, orgNode)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	direct, err := readEach[gitHubEdge](ctx, g.graph(owner), collaborators, nodesAt(repos))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, edge := range repos {
 		repo := edge.Node
 		grant := &Grant{Created: unixTime(repo.Created), Path: repo.Path, Groups: []string{groups.owners}, Users: idsAt(direct[repo.NodeID].edges)}
+		grant.Reach = reachOf(repo.Visibility)
 		if !advisoryFork.MatchString(repo.Path) {
 			grant.Groups = append(grant.Groups, groups.readAll...)
 		}
@@ -231,15 +272,14 @@ func (g gitHubSurveyor) readRepos(ctx context.Context, owner, orgNode string, gr
 		case "PUBLIC":
 			grant.Groups = append(grant.Groups, Everyone)
 		case "INTERNAL":
-			// Most members of the enterprise's other organisations can read it too. But its guests can't, and look the same.
-			grant.Groups = append(grant.Groups, groups.members)
+			internal = append(internal, edge)
 		}
 		found.Repos[repo.ID] = grant
 		if err := found.notePart(RepoPart(repo.ID), atPath(repo.Path, direct[repo.NodeID].err)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return internal, nil
 }
 
 // readTeams needs no tree of teams, since a team's members include those of its child teams.

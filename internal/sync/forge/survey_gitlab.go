@@ -105,8 +105,16 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 		if err != nil && !hasStatus(err, http.StatusNotFound) {
 			return rank, err
 		}
+		// The survey makes one that has been deleted a part that has failed.
+		if err != nil && len(g.orgs) > 1 && isAbsent(ctx, g.rest(""), "groups/"+url.PathEscape(top)) {
+			continue
+		}
 		if !member.hasRole(gitLabOwner) {
 			return rank, fmt.Errorf("%w in %s", ErrLowRank, top)
+		}
+		// Only the Enterprise Edition has that field, and bans.
+		if member.MembershipState != "" && !slices.Contains(rank.owners, top) {
+			rank.owners = append(rank.owners, top)
 		}
 	}
 	return rank, nil
@@ -121,6 +129,8 @@ type gitLabReading struct {
 	api, details rest
 	// groups has those whose details were asked for. The value is nil if they weren't given.
 	groups map[int64]*gitLabGroup
+	// subjects has those of all members so far, if the token is no admin's.
+	subjects map[int64]string
 }
 
 func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
@@ -128,17 +138,14 @@ func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) 
 	// An admin's own GitLab has no such limits by default, and is obeyed if it names any.
 	if !rank.isAdmin {
 		found.AccountsAreGrantees = true
+		r.subjects = map[int64]string{}
 		r.api.pace, r.details.pace = rate.NewLimiter(gitLabRate, 3*gitLabRate), rate.NewLimiter(gitLabGroupRate, 3*gitLabGroupRate)
 	} else if err := r.readAccounts(ctx, rank.user); err != nil {
 		return err
 	}
-	var projects []gitLabProject
-	for _, org := range g.orgs {
-		listed, err := list[gitLabProject](ctx, r.api, gitLabProjectsPath(org.name))
-		if err != nil {
-			return err
-		}
-		projects = append(projects, listed...)
+	projects, err := r.listProjects(ctx)
+	if err != nil {
+		return err
 	}
 	if err := r.readAncestry(ctx, projects); err != nil {
 		return err
@@ -147,19 +154,73 @@ func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) 
 	for _, p := range projects {
 		found.Repos[p.ID] = r.grantOf(p, granted)
 	}
-	err := forEach(ctx, slices.Sorted(maps.Keys(granted)), func(ctx context.Context, id int64) error {
+	err = forEach(ctx, slices.Sorted(maps.Keys(granted)), func(ctx context.Context, id int64) error {
 		members, err := r.readMembers(ctx, fmt.Sprintf("groups/%d/members", id))
 		found.update(func() { found.Groups[partName("group", id)] = members })
-		return r.noteGroup(id, err)
+		return r.noteGroup(id, r.groups[id] != nil, err)
 	})
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, slices.DeleteFunc(projects, gitLabProject.hasNoCode), func(ctx context.Context, p gitLabProject) error {
+	err = forEach(ctx, slices.DeleteFunc(projects, gitLabProject.hasNoCode), func(ctx context.Context, p gitLabProject) error {
 		members, err := r.readMembers(ctx, fmt.Sprintf("projects/%d/members", p.ID))
 		found.update(func() { found.Repos[p.ID].Users = members })
 		return found.notePart(RepoPart(p.ID), err)
 	})
+	if err != nil {
+		return err
+	}
+	for _, top := range rank.owners {
+		if err := r.dropBanned(ctx, top); err != nil {
+			return err
+		}
+	}
+	return r.confirmProjectsGone(ctx)
+}
+
+func (r *gitLabReading) listProjects(ctx context.Context) ([]gitLabProject, error) {
+	return listOfEach(r.orgs, r.found, func(org *Org) ([]gitLabProject, error) {
+		return list[gitLabProject](ctx, r.api, gitLabProjectsPath(org.name))
+	})
+}
+
+// confirmProjectsGone lists the projects again, if the host has failed to find any.
+func (r *gitLabReading) confirmProjectsGone(ctx context.Context) error {
+	if !r.found.lacks("repo") {
+		return nil
+	}
+	projects, err := r.listProjects(ctx)
+	var ids []int64
+	for _, p := range projects {
+		ids = append(ids, p.ID)
+	}
+	r.found.confirmGone("repo", ids)
+	return err
+}
+
+// dropBanned takes from a top-level group's projects those whom it has banned. A ban leaves every membership as it
+// was. But it frees the member's seat, and everyone else who reads code has one.
+func (r *gitLabReading) dropBanned(ctx context.Context, top string) error {
+	billable, err := list[identified](ctx, r.api, "groups/"+url.PathEscape(top)+"/billable_members")
+	if err != nil {
+		return err
+	}
+	hasSeat := setOf(idsOf(billable))
+	isBanned := func(user int64) bool { return !hasSeat[user] }
+	groups := map[string]bool{}
+	for _, grant := range r.found.Repos {
+		if owner, _, _ := strings.Cut(grant.Path, "/"); !strings.EqualFold(owner, top) {
+			continue
+		}
+		grant.Users = slices.DeleteFunc(grant.Users, isBanned)
+		for _, group := range grant.Groups {
+			groups[group] = true
+		}
+	}
+	for group := range groups {
+		r.found.Groups[group] = slices.DeleteFunc(r.found.Groups[group], isBanned)
+	}
+	return nil
 }
 
 func (p gitLabProject) hasNoCode() bool {
@@ -204,23 +265,33 @@ func (r *gitLabReading) subjectOf(identities ...gitLabIdentity) string {
 func (r *gitLabReading) readMembers(ctx context.Context, path string) (ids []int64, _ error) {
 	members, err := list[gitLabMember](ctx, r.api, path)
 	for _, member := range members {
-		if !member.hasRole(gitLabReporter) {
-			continue
+		readsCode := member.hasRole(gitLabReporter)
+		if readsCode {
+			ids = append(ids, member.ID)
 		}
-		ids = append(ids, member.ID)
 		if !r.isAdmin {
-			r.found.update(func() {
-				r.found.Accounts[member.ID] = cmp.Or(r.found.Accounts[member.ID], r.subjectOf(member.Identity))
-			})
+			r.found.update(func() { r.noteAccount(member, readsCode) })
 		}
 	}
 	return ids, err
 }
 
-// noteGroup allows for an invited group that is closed to an Owner's token. It admits no one.
-func (r *gitLabReading) noteGroup(id int64, err error) error {
-	if !r.isAdmin && hasStatus(err, http.StatusForbidden) {
+// noteAccount takes any of a user's rows. Only that of the top-level group has their identity, and there they may be a mere Guest.
+func (r *gitLabReading) noteAccount(member gitLabMember, readsCode bool) {
+	r.subjects[member.ID] = cmp.Or(r.subjects[member.ID], r.subjectOf(member.Identity))
+	if _, isAccount := r.found.Accounts[member.ID]; isAccount || readsCode {
+		r.found.Accounts[member.ID] = r.subjects[member.ID]
+	}
+}
+
+// noteGroup allows for an invited group that is closed to an Owner's token. It admits no one. isOpen says that the group is known not to be closed.
+func (r *gitLabReading) noteGroup(id int64, isOpen bool, err error) error {
+	isHidden := hasStatus(err, http.StatusNotFound)
+	switch {
+	case !r.isAdmin && (hasStatus(err, http.StatusForbidden) || isHidden && !isOpen):
 		return nil
+	case isHidden:
+		return r.found.fail(partName("group", id), err) // A listed project leads to it.
 	}
 	return r.found.notePart(partName("group", id), err)
 }
@@ -228,6 +299,7 @@ func (r *gitLabReading) noteGroup(id int64, err error) error {
 // readAncestry reads the details of the groups that hold the projects or are invited to them, and of their ancestors.
 func (r *gitLabReading) readAncestry(ctx context.Context, projects []gitLabProject) error {
 	var next []int64
+	holdsProjects := map[int64]bool{}
 	want := func(id int64) {
 		if _, isKnown := r.groups[id]; !isKnown && id != 0 {
 			r.groups[id], next = nil, append(next, id)
@@ -236,6 +308,7 @@ func (r *gitLabReading) readAncestry(ctx context.Context, projects []gitLabProje
 	for _, p := range projects {
 		if p.Namespace.Kind == "group" {
 			want(p.Namespace.ID)
+			holdsProjects[p.Namespace.ID] = true
 		}
 		for _, id := range invitedToCode(p.Shares) {
 			want(id)
@@ -247,7 +320,7 @@ func (r *gitLabReading) readAncestry(ctx context.Context, projects []gitLabProje
 		err := forEach(ctx, generation, func(ctx context.Context, id int64) error {
 			group, _, err := get[gitLabGroup](ctx, r.details, fmt.Sprintf("groups/%d?with_projects=false", id))
 			if err != nil {
-				return r.noteGroup(id, err)
+				return r.noteGroup(id, holdsProjects[id], err)
 			}
 			r.found.update(func() {
 				r.groups[id] = &group
@@ -257,6 +330,11 @@ func (r *gitLabReading) readAncestry(ctx context.Context, projects []gitLabProje
 		})
 		if err != nil {
 			return err
+		}
+		for _, id := range generation {
+			if holdsProjects[id] && r.groups[id] != nil {
+				holdsProjects[r.groups[id].Parent] = true
+			}
 		}
 	}
 	return nil
@@ -273,7 +351,7 @@ func (r *gitLabReading) lineage(id int64) (ids []int64, isCut bool) {
 
 // grantOf returns the groups that read a project, and adds their ids to granted.
 func (r *gitLabReading) grantOf(p gitLabProject, granted map[int64]bool) *Grant {
-	grant := &Grant{Created: unixTime(&p.Created), Path: p.Path}
+	grant := &Grant{Created: unixTime(&p.Created), Path: p.Path, Reach: gitLabReach(p.Visibility, p.CodeAccess)}
 	if p.hasNoCode() {
 		return grant
 	}

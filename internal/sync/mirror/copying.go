@@ -31,7 +31,7 @@ const (
 // copying writes one survey's rights to the server. It decides nothing itself.
 //
 // Every removal comes before every grant. So wherever it stops, no one reads what neither the last survey nor this one allows.
-// The roster loses people first and gains them last, so no one is admitted before their answers are complete.
+// The roster loses people first. The grants are granter's.
 type copying struct {
 	// server's writes belong to the pass.
 	server    *client.Client
@@ -53,6 +53,7 @@ func (c *copying) revoke(ctx context.Context) error {
 	if err := c.readTeams(ctx); err != nil {
 		return err
 	}
+	c.rights.keepEarlier(c.teams)
 	leave := func(team string) error {
 		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
 	}
@@ -66,15 +67,8 @@ func (c *copying) revoke(ctx context.Context) error {
 		return errors.Join(notRemoved, err)
 	}
 	c.rights.doubtVanished(c.repos, c.maxDelete)
-	return errors.Join(notRemoved, c.changeRepos(ctx, revoking), c.endAbsentUsers(ctx))
-}
-
-// grant follows a revoke that has succeeded.
-func (c *copying) grant(ctx context.Context) error {
-	join := func(team string) error {
-		return c.changeTeam(ctx, team, api.TeamPatch{Add: c.rights.joining(team, c.teams[team])})
-	}
-	return errors.Join(forAll(groupTeams(c.rights.teams), join), c.changeRepos(ctx, granting), join(api.RosterTeam))
+	notDropped := c.changeRepos(ctx, func(repo *api.Repo) (bool, error) { return c.apply(ctx, repo, revoking) })
+	return errors.Join(notRemoved, notDropped, c.endAbsentUsers(ctx))
 }
 
 // groupTeams returns the names of the teams that stand for the host's groups.
@@ -155,9 +149,19 @@ func (c *copying) readRepos(ctx context.Context) error {
 	return nil
 }
 
-// changeRepos performs what some rules ask for each repository. Each write names the version that it was decided from. If one
+// apply performs what some rules ask for a repository.
+func (c *copying) apply(ctx context.Context, repo *api.Repo, rules []rule) (hasWritten bool, _ error) {
+	_, next := decide(c.factsOf(repo), rules)
+	change, isWrite := next.(setReaders)
+	if !isWrite {
+		return false, nil
+	}
+	return true, c.setReaders(ctx, repo, change.readers)
+}
+
+// changeRepos calls change for each repository. Each write names the version that it was decided from. If one
 // has been changed or renamed since, all are listed again: only the list finds a repository under its new name.
-func (c *copying) changeRepos(ctx context.Context, rules []rule) error {
+func (c *copying) changeRepos(ctx context.Context, change func(*api.Repo) (hasWritten bool, _ error)) error {
 	for range maxRounds {
 		if c.repos == nil {
 			if err := c.readRepos(ctx); err != nil {
@@ -166,13 +170,10 @@ func (c *copying) changeRepos(ctx context.Context, rules []rule) error {
 		}
 		var hasWritten, hasMoved atomic.Bool
 		err := forAll(c.repos, func(repo api.Repo) error {
-			_, next := decide(c.factsOf(&repo), rules)
-			change, isWrite := next.(setReaders)
-			if !isWrite {
-				return nil
+			isWritten, err := change(&repo)
+			if isWritten {
+				hasWritten.Store(true)
 			}
-			hasWritten.Store(true)
-			err := c.setReaders(ctx, &repo, change.readers)
 			if api.HasCode(err, api.CodeChanged) || api.HasCode(err, api.CodeNotFound) {
 				hasMoved.Store(true)
 				return nil

@@ -36,6 +36,8 @@ type facts struct {
 	// copiesReaders is --permissions. rights is the host's word on readers, which only revoking and granting have.
 	copiesReaders bool
 	rights        *rights
+	// surveyed is checks.audiences.
+	surveyed map[string]audience
 
 	known state
 	// repo is the server's repository of that name, or nil.
@@ -166,7 +168,7 @@ var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
 		rememberPush, followRename, followGates, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, requireSameRepository, pushCommit, copyListing, followRefs,
+		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, requireSameRepository, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

@@ -245,6 +245,8 @@ func (m *matching) ownerByOrigin(repo *api.Repo) *pair {
 		switch {
 		case p.repo != nil:
 			return false
+		case repo.Origin.Sync == "" && p.remote.host != "" && !p.remembers(repo):
+			return false // No hook names a remote, but any token that can push may have.
 		case p.isNew() && (p.takeOver || (p.named && !isOwn)):
 			return false // The user has asked for another name.
 		}
@@ -326,7 +328,9 @@ func (m *matching) homeOf(p *pair) *source {
 // since its readers may be meant for only one. A folder on this machine is named by its whole path instead.
 func (m *matching) separate() {
 	byName, peers := map[string][]*pair{}, map[string][]gitpush.HoldsPushed{}
+	copies := map[string]int{}
 	for _, p := range m.listed {
+		copies[p.key()]++
 		if !isRenamed(p.target, p.known, p.repo) {
 			p.name = cmp.Or(p.known.Name, p.name) // Otherwise its old name is free for another.
 		}
@@ -335,6 +339,7 @@ func (m *matching) separate() {
 		peers[short] = append(peers[short], p.holds())
 	}
 	for _, p := range m.listed {
+		p.hasCopies = copies[p.key()] > 1
 		p.peers = peers[strings.ToLower(p.shortNames()[0])]
 		rival := find(byName[strings.ToLower(p.name)], func(other *pair) bool { return other.key() != p.key() })
 		switch {

@@ -79,6 +79,13 @@ type Mirror struct {
 	// copySoon does the same for a pass of permissions, and hasRenewed says that the last of those renewed the lease.
 	copySoon   chan struct{}
 	hasRenewed atomic.Bool
+	// hasPlanned says that a pass has made its deletions and renames.
+	hasPlanned atomic.Bool
+	checks     *checks
+	// These belong to the passes of permissions. owesGrants says that the last left some for lack of time.
+	grantTimes grantTimes
+	fetchWait  time.Duration
+	owesGrants bool
 	// hasLowRank says that the last survey found its token isn't shown everything.
 	hasLowRank atomic.Bool
 }
@@ -89,7 +96,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}}
+	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, checks: newChecks()}
 	m.passSoon, m.copySoon = make(chan struct{}, 1), make(chan struct{}, 1)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
@@ -160,6 +167,7 @@ func (m *Mirror) Close() {
 // Once makes one pass, and waits for it. Each failure is logged; the error counts them.
 func (m *Mirror) Once() error {
 	before := m.failures.Load()
+	m.fetchWait = m.config.Permissions.TTL // No later pass is kept waiting.
 	copiesPermissions := m.config.Permissions.Host != nil
 	if copiesPermissions {
 		_ = m.copyPermissions(m.jobs.ctx) // It counts its failure.
@@ -168,9 +176,18 @@ func (m *Mirror) Once() error {
 	if err := m.jobs.wait(); err != nil {
 		return err
 	}
-	// Removals have gone ahead of the new commits. New repositories get their readers now.
+	// Removals have gone ahead of the new commits. Grants follow them.
 	if copiesPermissions && len(m.copySoon) > 0 {
 		_ = m.copyPermissions(m.jobs.ctx)
+	}
+	if err := m.jobs.wait(); err != nil {
+		return err
+	}
+	if m.owesGrants {
+		m.fail("some permissions aren't copied", errors.New("their repositories couldn't be fetched in half of --permissions-ttl"))
+	}
+	if m.checks.holdsAny() {
+		m.fail("a repository is not in step", errAwaitsRemovals)
 	}
 	if err := m.report(m.jobs.ctx); err != nil {
 		m.fail("the server can't be told how fresh its mirrors are", err)
@@ -183,6 +200,7 @@ func (m *Mirror) Once() error {
 
 // Run starts a pass at every interval, until the mirror's context ends. A slow host holds up only itself.
 func (m *Mirror) Run(every time.Duration) {
+	m.fetchWait = runningFetchWait
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
 	var beside sync.WaitGroup

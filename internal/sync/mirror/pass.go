@@ -25,6 +25,7 @@ func (m *Mirror) pass() {
 	if m.renameAll() {
 		m.withdrawDeparted(m.listSources(nil)) // What looked like one repository is one that has left, and a new one.
 	}
+	m.hasPlanned.Store(true)
 	// The longest unchecked go first, or a host's rate limit would stop each pass at the same repository.
 	targets := slices.SortedStableFunc(slices.Values(m.plan.Load().targets), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
 	byHost := map[string][]target{}
@@ -72,8 +73,9 @@ func (m *Mirror) syncJob(t target) job {
 		if errors.Is(err, errHeld) {
 			return nil
 		}
-		t.from.health.noteCheck(cmp.Or(t.record.get().Name, t.name), began, err)
-		return err
+		name := cmp.Or(t.record.get().Name, t.name)
+		t.from.health.noteCheck(name, began, err)
+		return m.noteJob(t, name, began, err)
 	}}
 }
 

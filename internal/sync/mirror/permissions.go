@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	leastRest = time.Second
 	// retryAfter tries a failed pass many times before its lease ends, and outlasts a host's restart.
 	retryAfter = time.Minute
+	// runningFetchWait is how long a running sync lets fetches delay the removals of its next pass.
+	runningFetchWait = 30 * time.Second
 	// permissionsSync is the name under which a failure is reported to the server.
 	permissionsSync = "permissions"
 	// failedSuffix ends the name of the file that lists the parts which the last survey couldn't read, one on each line.
@@ -38,7 +41,7 @@ type Permissions struct {
 // errSuperseded says that the server has refused a write of a pass, since a later one has begun.
 var errSuperseded = errors.New("a later pass has begun, or the cluster was recovered; if another 'spur sync --permissions' runs, stop one of them")
 
-// keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, so no fetch delays a removal.
+// keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, and make their removals before they wait for any fetch.
 func (m *Mirror) keepCopying(ctx context.Context) {
 	p := m.config.Permissions
 	for {
@@ -142,6 +145,7 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	surveyed := time.Now()
 	failedBefore, err := m.swapFailedParts(survey)
 	if err != nil {
 		m.fail("can't note which permissions have failed", err)
@@ -150,13 +154,23 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		server: inPass, log: m.config.Log, fetched: fetched, maxDelete: m.config.MaxDelete,
 		rights: rightsOf(survey, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
-	if err := errors.Join(c.revoke(ctx), c.rights.doubt); err != nil {
-		return false, err
+	if err := c.revoke(ctx); err != nil {
+		return false, errors.Join(err, c.rights.doubt)
+	}
+	for held := range m.latestJobs(m.checks.narrowed(c.rights), nil) {
+		m.jobs.urge(held)
+	}
+	if c.rights.doubt != nil {
+		return false, c.rights.doubt
 	}
 	// A grant that fails makes no one's rights too wide, so the lease is renewed all the same.
-	notGranted := c.grant(ctx)
+	isUnfinished, notGranted := m.grant(ctx, c, surveyed, began.Add(p.TTL/2))
 	if err := inPass.FinishPass(ctx); err != nil {
 		return false, fenced(err)
+	}
+	m.owesGrants = isUnfinished
+	if isUnfinished {
+		m.askForCopy()
 	}
 	took := time.Since(began).Round(time.Millisecond)
 	if took >= p.TTL {
@@ -164,6 +178,28 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	}
 	m.config.Log.Info("permissions are copied", "accounts", len(c.rights.teams[api.RosterTeam]), "repos", len(c.rights.repos), "changes", c.changes.Load(), "took", took)
 	return true, errors.Join(c.rights.emptied, notGranted)
+}
+
+// grant fetches what a survey's grants open, until a deadline at the latest, and makes those that then wait for nothing.
+func (m *Mirror) grant(ctx context.Context, c *copying, surveyed, deadline time.Time) (isUnfinished bool, _ error) {
+	if c.repos == nil {
+		if err := c.readRepos(ctx); err != nil {
+			return false, err
+		}
+	}
+	g := &granter{copying: c, times: &m.grantTimes, checks: m.checks, incomplete: map[string]bool{}}
+	g.times.update(g.lacking(), surveyed)
+	// Until a pass has matched the targets with the server's repositories, a job might push to the wrong one.
+	if behind := slices.Concat(g.behind()); len(behind) > 0 && m.hasPlanned.Load() {
+		fetching, stop := context.WithTimeout(ctx, min(m.fetchWait, time.Until(deadline)))
+		m.fetchAgain(fetching, behind)
+		stop()
+		if err := c.readRepos(ctx); err != nil {
+			return false, err
+		}
+	}
+	err := g.grant(ctx)
+	return g.unfinished, err
 }
 
 // fetchedOrigins returns where each record's last push came from, by the repository's id on the host.

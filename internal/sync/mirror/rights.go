@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/copied"
@@ -18,6 +20,8 @@ const (
 	teamPrefix = copied.TeamPrefix
 	// absentTeam reads nothing. It remembers who was missing from the last list of accounts, and may still have tokens.
 	absentTeam = teamPrefix + "site/absent"
+	// earlierPrefix begins the name of a frozen repository's team. See granter.
+	earlierPrefix = teamPrefix + "earlier/"
 	// everyone is the roster, as a reader.
 	everyone = "team:" + api.RosterTeam
 )
@@ -33,12 +37,15 @@ type rights struct {
 	repos map[string]repoRights
 	// sparedTeams keep their members, and stay among readers.
 	sparedTeams map[string]bool
+	// sparedOwners begin the places, in lower case, of the repositories of organisations that are spared whole.
+	sparedOwners []string
 	// doubt is why nothing may be granted or renewed, or nil. emptied is why some parts admit no one, or nil.
 	doubt, emptied error
 }
 
 type repoRights struct {
-	origin api.Origin
+	origin   api.Origin
+	audience audience
 	// readers are sorted.
 	readers  []string
 	isSpared bool
@@ -54,6 +61,9 @@ func rightsOf(survey *forge.Survey, isLinked bool, failedBefore []string, placeO
 		}
 		r.doubt = errors.Join(r.doubt, fmt.Errorf("%s can't be read: %w", part, survey.Failed[part]))
 		r.sparedTeams[teamPrefix+part] = true
+		if owner, isOwner := strings.CutPrefix(part, forge.OwnerPart("")); isOwner {
+			r.sparedOwners = append(r.sparedOwners, strings.ToLower(path.Dir(placeOf(owner+"/any")))+"/")
+		}
 	}
 	r.sparedTeams[api.RosterTeam] = r.doubt != nil && survey.AccountsAreGrantees
 
@@ -79,7 +89,7 @@ func rightsOf(survey *forge.Survey, isLinked bool, failedBefore []string, placeO
 		}
 		origin := api.Origin{Place: placeOf(grant.Path), HostID: strconv.FormatInt(id, 10), Created: grant.Created}
 		isSpared := grant.IsPartial && r.doubt != nil && !slices.Contains(failedBefore, forge.RepoPart(id))
-		r.repos[origin.HostID] = repoRights{origin: origin, readers: sortedSet(readers), isSpared: isSpared}
+		r.repos[origin.HostID] = repoRights{origin: origin, audience: audienceOf(grant.Path, grant.Reach), readers: sortedSet(readers), isSpared: isSpared}
 	}
 	return r
 }
@@ -132,9 +142,36 @@ func (r *rights) of(repo *api.Repo) (_ repoRights, isListed bool) {
 	return listed, true
 }
 
+// isOfSparedOwner reports a repository that may be unlisted only because its organisation couldn't be read.
+func (r *rights) isOfSparedOwner(repo *api.Repo) bool {
+	_, isListed := r.of(repo)
+	place := strings.ToLower(repo.Origin.Place)
+	return !isListed && slices.ContainsFunc(r.sparedOwners, func(owner string) bool { return strings.HasPrefix(place, owner) })
+}
+
+// keepEarlier takes the server's teams, and lets those of frozen repositories keep the members whom the host still admits.
+func (r *rights) keepEarlier(teams map[string][]string) {
+	for team, members := range teams {
+		id, isEarlier := strings.CutPrefix(team, earlierPrefix)
+		listed, isListed := r.repos[id]
+		if !isEarlier || !isListed {
+			continue
+		}
+		r.sparedTeams[team] = r.doubt != nil
+		r.teams[team] = slices.DeleteFunc(slices.Clone(members), func(user string) bool { return !r.admits(listed, user) })
+	}
+}
+
+func (r *rights) admits(repo repoRights, user string) bool {
+	return slices.ContainsFunc(repo.readers, func(reader string) bool {
+		return reader == "user:"+user || holdsName(r.teams[strings.TrimPrefix(reader, "team:")], user)
+	})
+}
+
 // leaving returns those of a team's members who must go.
 func (r *rights) leaving(team string, members []string) []string {
-	if r.sparedTeams[team] {
+	_, isKnown := r.teams[team]
+	if r.sparedTeams[team] || !isKnown && len(r.sparedOwners) > 0 {
 		return nil
 	}
 	return without(members, r.teams[team])
@@ -162,7 +199,7 @@ func (r *rights) absences(known, absentBefore []string) (absent, gone []string) 
 func (r *rights) doubtVanished(repos []api.Repo, maxDelete int) {
 	vanished := 0
 	for _, repo := range repos {
-		if _, isListed := r.of(&repo); !isListed && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, copied.IsReader) {
+		if _, isListed := r.of(&repo); !isListed && !r.isOfSparedOwner(&repo) && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, copied.IsReader) {
 			vanished++
 		}
 	}

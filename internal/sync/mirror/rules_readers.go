@@ -9,10 +9,14 @@ import (
 
 // dropReaders takes from a repository each of the sync's readers that the host doesn't give it. One that the host doesn't list loses them all.
 func dropReaders(f *facts) action {
-	listed, _ := f.rights.of(f.repo)
+	if f.rights.isOfSparedOwner(f.repo) {
+		return nil
+	}
+	listed, isListed := f.rights.of(f.repo)
 	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
 		isSpared := listed.isSpared || f.rights.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
-		return copied.IsReader(reader) && !holdsName(listed.readers, reader) && !isSpared
+		standsIn := isListed && reader == "team:"+earlierTeam(f.repo.Origin.HostID)
+		return copied.IsReader(reader) && !holdsName(listed.readers, reader) && !isSpared && !standsIn
 	})
 	if len(kept) < len(f.repo.Readers) {
 		return setReaders{kept}
@@ -30,7 +34,8 @@ func addReaders(f *facts) action {
 	if f.rights.doubt != nil || !isListed || !isFetched {
 		return nil
 	}
-	if all := sortedSet(slices.Concat(f.repo.Readers, listed.readers)); len(all) > len(f.repo.Readers) {
+	all := without(sortedSet(slices.Concat(f.repo.Readers, listed.readers)), []string{"team:" + earlierTeam(f.repo.Origin.HostID)})
+	if !slices.Equal(all, sortedSet(f.repo.Readers)) {
 		return setReaders{all}
 	}
 	return nil

@@ -76,6 +76,7 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 	}
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
+		s.surveyed = s.checks.surveyed()
 		known, next := decide(s.facts, rules)
 		if err := s.save(known); err != nil {
 			return err
@@ -202,6 +203,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.rename(ctx, a)
 	case describe:
 		return s.patch(ctx, api.RepoPatch{Stars: &a.stars, Fork: &a.fork, Archived: &a.archived, WebURL: &a.links})
+	case setReaders:
+		return s.patch(ctx, api.RepoPatch{Readers: &a.readers})
 	case push:
 		return s.push(ctx, a)
 	case pushRefs:

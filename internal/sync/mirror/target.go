@@ -40,6 +40,8 @@ type target struct {
 	repo *api.Repo
 	// alsoListed is set for a URL that a mirrored organisation lists too.
 	alsoListed *listing
+	// hasCopies says that the server has it under several names.
+	hasCopies bool
 	// clash says why it can't be created under its name.
 	clash error
 

@@ -39,6 +39,8 @@ type GitHub struct {
 type GitHubUser struct {
 	Role                         string
 	IsSuspended, ManagesSecurity bool
+	// IsGuest says that they are a guest collaborator of the enterprise, which the API doesn't show.
+	IsGuest bool
 }
 
 // GitHubTeam has only its own members and repositories.
@@ -60,7 +62,7 @@ func RandomGitHub(rng *rand.Rand, size Size) *GitHub {
 	g := &GitHub{Users: []GitHubUser{{Role: "ADMIN"}}, BasePermission: oneOf(rng, "none", "none", "read"), Scopes: "repo, admin:org", Broken: map[string]bool{}}
 	for range size.Users - 1 {
 		role := oneOf(rng, "", "", "ADMIN", "MEMBER", "MEMBER", "MEMBER", "MEMBER", "MEMBER", "MEMBER", "MEMBER")
-		g.Users = append(g.Users, GitHubUser{Role: role, IsSuspended: rng.IntN(10) == 0, ManagesSecurity: role != "" && rng.IntN(15) == 0})
+		g.Users = append(g.Users, GitHubUser{Role: role, IsSuspended: rng.IntN(10) == 0, ManagesSecurity: role != "" && rng.IntN(15) == 0, IsGuest: len(g.Users)%7 == 0})
 	}
 	for i := range size.Groups {
 		members := slices.DeleteFunc(some(rng, min(size.Users/4, 100), size.Users), func(id int64) bool { return g.Users[id-1].Role == "" })
@@ -82,13 +84,13 @@ func (g *GitHub) CanRead(user, repo int64) bool {
 	u, r := g.Users[user-1], g.Repos[repo-1]
 	isCollaborator := func(r GitHubRepo) bool { return slices.Contains(r.Collaborators, user) }
 	switch {
-	case u.IsSuspended && !g.IsCloud:
+	case u.IsSuspended:
 		return false
 	case r.IsAdvisoryFork:
 		return u.Role == "ADMIN" || isCollaborator(r)
 	case r.Visibility == "PUBLIC":
 		return !g.IsCloud || u.Role != "" || slices.ContainsFunc(g.Repos, isCollaborator)
-	case u.Role == "ADMIN", u.ManagesSecurity, isCollaborator(r), u.Role != "" && (g.BasePermission != "none" || r.Visibility == "INTERNAL"):
+	case u.Role == "ADMIN", u.ManagesSecurity, isCollaborator(r), u.Role != "" && (g.BasePermission != "none" || r.Visibility == "INTERNAL" && !u.IsGuest):
 		return true
 	}
 	// A child team has its parents' repositories.
@@ -162,7 +164,7 @@ func (g *GitHub) serveREST(w http.ResponseWriter, r *http.Request, path string) 
 		reply(w, Object{"total_count": 2, "roles": []Object{{"id": 138, "name": "security_manager", "base_role": "read"}, {"id": 139, "name": "auditor", "base_role": nil}}})
 	case "orgs/acme/organization-roles/138/users":
 		holders := g.usersWho(func(u GitHubUser) bool { return u.ManagesSecurity })
-		g.servePage(w, r, len(holders), func(i int) Object { return Object{"id": holders[i]} })
+		g.servePage(w, r, len(holders), func(i int) Object { return Object{"id": holders[i], "login": g.login(holders[i])} })
 	case "orgs/acme/repos":
 		g.servePage(w, r, len(g.Repos), g.describeRepo)
 	default:
@@ -253,6 +255,8 @@ func (g *GitHub) connection(field string, id int64) (ids []int64, exists bool) {
 		return upTo(len(g.Repos)), true
 	case "Repository.collaborators, affiliation: DIRECT":
 		return g.Repos[id-1].Collaborators, true
+	case "Repository.collaborators, affiliation: ALL":
+		return slices.DeleteFunc(upTo(len(g.Users)), func(user int64) bool { return !g.CanRead(user, id) }), true
 	case "Team.repositories":
 		return g.Teams[id-1].Repos, true
 	case "Team.members, membership: ALL":
@@ -294,9 +298,17 @@ func (g *GitHub) graphEdge(field string, id int64) Object {
 	case "externalIdentities":
 		return Object{"node": Object{"user": Object{"databaseId": id}, "samlIdentity": Object{"nameId": fmt.Sprint("sub-", id)}, "scimIdentity": nil}}
 	}
-	user := Object{"databaseId": id, "suspendedAt": nil}
+	user := Object{"databaseId": id, "login": g.login(id), "suspendedAt": nil}
 	if g.Users[id-1].IsSuspended {
 		user["suspendedAt"] = created
 	}
 	return Object{"role": g.Users[id-1].Role, "node": user}
+}
+
+// login is a hash for a managed user who is suspended.
+func (g *GitHub) login(id int64) string {
+	if g.Users[id-1].IsSuspended && g.IsCloud {
+		return fmt.Sprintf("%032x_acme", id)
+	}
+	return fmt.Sprint("user", id)
 }

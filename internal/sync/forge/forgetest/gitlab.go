@@ -25,6 +25,8 @@ type GitLab struct {
 type GitLabUser struct {
 	State    string
 	External bool
+	// IsBanned says that acme has banned them, which changes none of their rows.
+	IsBanned bool
 }
 
 // Role is a user's in a group or a project, or that of a group that is invited there.
@@ -89,7 +91,7 @@ func (r Role) level() int {
 // CanRead leaves out what Spur withholds: a public project from external users, and on GitLab.com from all but members.
 func (g *GitLab) CanRead(user, project int64) bool {
 	u, p := g.Users[user-1], g.Projects[project-1]
-	if u.State != "active" || p.CodeAccess == "disabled" {
+	if u.State != "active" || u.IsBanned || p.CodeAccess == "disabled" {
 		return false
 	}
 	level := p.Members[user].level()
@@ -133,7 +135,7 @@ func (g *GitLab) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case parts[0] == "groups":
 		g.serveGroup(w, r, number(strings.Replace(parts[1], "acme", "1", 1)), strings.Join(parts[2:], "/"))
 	case len(parts) == 3:
-		g.serveMembers(w, r, g.Projects[number(parts[1])-1].Members)
+		g.serveMembers(w, r, g.Projects[number(parts[1])-1].Members, g.describeMember)
 	default:
 		_, id, _ := strings.Cut(parts[1], "%2Fr")
 		reply(w, g.describeProject(int(number(id))-1))
@@ -192,25 +194,43 @@ func (g *GitLab) serveGroup(w http.ResponseWriter, r *http.Request, id int64, re
 	case "projects":
 		g.serveCounted(w, r, len(g.Projects), g.describeProject)
 	case "members":
-		g.serveMembers(w, r, group.Members)
+		describe := g.describeMember
+		if id == 1 {
+			describe = g.describeWithIdentity
+		}
+		g.serveMembers(w, r, group.Members, describe)
+	case "billable_members":
+		seats := map[int64]Role{}
+		for i, user := range g.Users {
+			if !user.IsBanned {
+				seats[int64(i+1)] = Role{}
+			}
+		}
+		g.serveMembers(w, r, seats, func(id int64, _ Role) Object { return Object{"id": id} })
 	case "members/all/1":
 		reply(w, g.describeMember(1, group.Members[1]))
 	}
 }
 
-func (g *GitLab) serveMembers(w http.ResponseWriter, r *http.Request, members map[int64]Role) {
+func (g *GitLab) serveMembers(w http.ResponseWriter, r *http.Request, members map[int64]Role, describe func(int64, Role) Object) {
 	ids := slices.Sorted(maps.Keys(members))
-	g.serveCounted(w, r, len(ids), func(i int) Object { return g.describeMember(ids[i], members[ids[i]]) })
+	g.serveCounted(w, r, len(ids), func(i int) Object { return describe(ids[i], members[ids[i]]) })
 }
 
 func (g *GitLab) describeMember(id int64, role Role) Object {
 	member := Object{
 		"id": id, "state": g.Users[id-1].State, "access_level": role.Level, "expires_at": nullable(role.Expires), "membership_state": "active",
-		"group_saml_identity": Object{"provider": "group_saml", "extern_uid": fmt.Sprint("sub-", id)},
 	}
 	if role.Awaiting {
 		member["membership_state"] = "awaiting"
 	}
+	return member
+}
+
+// describeWithIdentity is for the rows of the top-level group, which alone have one.
+func (g *GitLab) describeWithIdentity(id int64, role Role) Object {
+	member := g.describeMember(id, role)
+	member["group_saml_identity"] = Object{"provider": "group_saml", "extern_uid": fmt.Sprint("sub-", id)}
 	return member
 }
 

@@ -1,0 +1,160 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// checks is what the jobs for content and the passes of permissions tell each other. It is safe for concurrent use.
+// The order is: narrow, then fetch, then grant. See awaitRemovals for the first half of that, and granter for the second.
+type checks struct {
+	mu     sync.Mutex
+	byRepo map[checkedRepo]lastChecks
+	// ended is closed, and replaced, whenever a job ends.
+	ended chan struct{}
+	// audiences are by the host's ids, from the last survey whose removals were made. The map is replaced, and never changed.
+	audiences map[string]audience
+	// awaiting has the records whose last job ended with errAwaitsRemovals.
+	awaiting map[*record]bool
+}
+
+// checkedRepo is a repository on the server, and the id of the one on the host whose files it was given.
+type checkedRepo struct{ name, hostID string }
+
+// lastChecks says when a repository's last job began, and the last that brought it in step.
+type lastChecks struct{ tried, succeeded time.Time }
+
+func newChecks() *checks {
+	return &checks{byRepo: map[checkedRepo]lastChecks{}, ended: make(chan struct{}), awaiting: map[*record]bool{}}
+}
+
+func checkedAs(name, hostID string) checkedRepo { return checkedRepo{strings.ToLower(name), hostID} }
+
+// note takes the outcome of a job.
+func (c *checks) note(repo checkedRepo, began time.Time, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.byRepo[repo]
+	last.tried = began
+	if err == nil {
+		last.succeeded = began
+	}
+	c.byRepo[repo] = last
+	close(c.ended)
+	c.ended = make(chan struct{})
+}
+
+func (c *checks) of(repo *api.Repo) lastChecks {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byRepo[checkedAs(repo.Name, repo.Origin.HostID)]
+}
+
+// await returns once a job for a repository has ended that began after a time, or the context has.
+func (c *checks) await(ctx context.Context, repo *api.Repo, after time.Time) {
+	for {
+		c.mu.Lock()
+		ended := c.ended
+		c.mu.Unlock()
+		if !c.of(repo).tried.Before(after) {
+			return
+		}
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *checks) surveyed() map[string]audience {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.audiences
+}
+
+func (c *checks) hold(r *record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaiting[r] = true
+}
+
+func (c *checks) holdsAny() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.awaiting) > 0
+}
+
+// narrowed takes the rights of a survey whose removals have been made, and returns the records that waited for that.
+func (c *checks) narrowed(r *rights) []*record {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	audiences := make(map[string]audience, len(r.repos))
+	for id, listed := range r.repos {
+		before, isKnown := c.audiences[id]
+		switch {
+		case !listed.isSpared:
+			audiences[id] = listed.audience
+		case isKnown:
+			audiences[id] = before
+		}
+	}
+	c.audiences = audiences
+	released := slices.Collect(maps.Keys(c.awaiting))
+	clear(c.awaiting)
+	return released
+}
+
+// noteJob tells the passes of permissions how a target's job has ended. It returns the error, unless that is only a wait for one of them.
+func (m *Mirror) noteJob(t target, name string, began time.Time, err error) error {
+	if m.config.Permissions.Host == nil || t.onHost() == nil {
+		return err
+	}
+	m.checks.note(checkedAs(name, t.onHost().id()), began, err)
+	if !errors.Is(err, errAwaitsRemovals) {
+		return err
+	}
+	m.checks.hold(t.record)
+	m.askForCopy()
+	return nil
+}
+
+var errNotMirrored = errors.New("this sync doesn't mirror it")
+
+// fetchAgain runs a job for each of some of the server's repositories, and waits for them until the context ends.
+func (m *Mirror) fetchAgain(ctx context.Context, repos []api.Repo) {
+	targets := map[checkedRepo]*record{}
+	for _, t := range m.plan.Load().targets {
+		if t.onHost() != nil {
+			targets[checkedAs(t.record.get().Name, t.onHost().id())] = t.record
+		}
+	}
+	var jobs errgroup.Group
+	jobs.SetLimit(max(1, gitpush.Workers()-1)) // That leaves a slot for webhooks.
+	asked := time.Now()
+	for _, repo := range repos {
+		key := checkedAs(repo.Name, repo.Origin.HostID)
+		jobs.Go(func() error {
+			t, isListed := m.plan.Load().targetOf[targets[key]]
+			switch {
+			case !isListed:
+				m.checks.note(key, asked, errNotMirrored)
+			case ctx.Err() == nil:
+				m.jobs.urge(m.syncJob(t))
+				m.checks.await(ctx, &repo, asked)
+			}
+			return nil
+		})
+	}
+	_ = jobs.Wait() // Each outcome is in the checks.
+}
