@@ -57,6 +57,8 @@ type Error struct {
 	Suggestion string `json:"suggestion,omitempty"`
 	// Blobs lists the ids to upload, with CodeMissingBlobs.
 	Blobs []string `json:"blobs,omitempty"`
+	// NotIndexed comes with CodeUnavailable. It says that nothing has failed: the repository has no commit yet that the caller may see.
+	NotIndexed bool `json:"not_indexed,omitzero"`
 	// RetryAfter is how long to wait before trying again, if the server has said. It travels as the header Retry-After.
 	RetryAfter time.Duration `json:"-"`
 }

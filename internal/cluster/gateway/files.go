@@ -86,15 +86,19 @@ func awaitsIndexing(found *wire.GetRepoResponse) bool {
 func errNotIndexed(found *wire.GetRepoResponse, snapshot string) error {
 	const askAnew = "Ask again without the snapshot."
 	name := found.Repo.Name
+	var refusal *api.Error
 	switch {
 	case snapshot == "" && found.HeldBack:
-		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed for its new readers yet", name)
+		refusal = api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed for its new readers yet", name)
 	case snapshot == "":
-		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed yet: its first push is on the way", name)
+		refusal = api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s isn't indexed yet: its first push is on the way", name)
 	case found.HeldBack:
-		return api.Errorf(api.CodeUnavailable, askAnew, "%s wasn't indexed for its new readers yet at that snapshot", name)
+		refusal = api.Errorf(api.CodeUnavailable, askAnew, "%s wasn't indexed for its new readers yet at that snapshot", name)
+	default:
+		return api.Errorf(api.CodeNotFound, askAnew, "%s wasn't indexed yet at that snapshot", name)
 	}
-	return api.Errorf(api.CodeNotFound, askAnew, "%s wasn't indexed yet at that snapshot", name)
+	refusal.NotIndexed = true
+	return refusal
 }
 
 func (v *view) lacks(what string) error {

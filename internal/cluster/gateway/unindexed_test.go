@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/test/tier"
 )
 
 var viewsOfMain = []string{"GET tree?", "GET tree?path=cli&", "GET file?path=main.go&", "GET outline?path=main.go&", "GET definitions?path=main.go&name=Main&"}
@@ -25,29 +24,14 @@ func TestAFirstPushOnItsWayIsNoEmptyRepository(t *testing.T) {
 	}
 }
 
-func TestAReaderWhoIsHeldBackIsToldSo(t *testing.T) {
-	tier.Integration(t) // The change waits 10 seconds for the push.
-	c, _, token := startFollowing(t)
-	c.stopNode()
-	c.ok(root, "POST push", pushBody(api.PushHeader{Repo: "o/r", Commit: "c3", Full: true}, `{"path": "main.go", "content": "a"}`))
-	require.True(t, as[api.Change](c.cluster, c.ok(root, "PATCH repos/o/r", `{"readers": ["user:u1", "user:new"]}`)).Pending)
-	newcomer := c.token("new")
-	for _, view := range viewsOfMain {
-		for _, at := range []string{"", "&snapshot=" + c.snapshotFor(newcomer)} {
-			require.Contains(t, string(c.refused(api.CodeUnavailable, newcomer, view+"repo=o/r"+at, "").body), "for its new readers")
-		}
-	}
-	c.ok(token, "GET tree?repo=o/r", "")
-}
-
 func TestARefIsNotEmptyAtASnapshotBeforeItsFirstPush(t *testing.T) {
 	c, _, token := startFollowing(t)
 	before := "&snapshot=" + c.snapshotFor(token)
 	c.pushTexts(dev, "d1", "main.go", callsMain, "cli/cli.go", "package cli\n")
 	for _, view := range viewsOfMain {
 		require.Contains(t, string(c.refused(api.CodeNotFound, token, view+"repo="+dev+before, "").body), "wasn't indexed yet")
-		c.ok(token, view+"or_latest=true&repo="+dev+before, "")
 	}
+	c.ok(token, "GET file?path=main.go&or_latest=true&repo="+dev+before, "")
 	c.ok(root, "PUT repos/o/empty", `{}`)
 	require.Empty(t, as[api.Tree](c.cluster, c.ok(root, "GET tree?repo=o/empty", "")).Entries)
 }

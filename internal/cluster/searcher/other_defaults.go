@@ -88,7 +88,9 @@ func (j *job) selectionOfDefaults() (func(*wire.Repo) bool, error) {
 		owner, _, _ := strings.Cut(strings.ToLower(repo.Name), "/")
 		verdict := j.query.Eval(func(i int) query.Tri {
 			switch term := &j.query.Terms[i]; {
-			case byName[i].Contains(repo.Id), term.Kind == query.Ref && term.SelectsDefaults():
+			case term.Kind == query.Repo && j.begin.View.Names[i] == repo.Id:
+				return query.Yes
+			case term.Kind == query.Ref && (term.SelectsDefaults() || byName[i].Contains(repo.Id)):
 				return query.Yes
 			case term.Kind == query.Ref:
 				return query.No
