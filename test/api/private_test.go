@@ -160,7 +160,11 @@ func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 			require.Equal(t, 1, page.Lag.Repos, "it is not yet indexed for them, and they are told so")
 		}
 		require.NotEqual(t, old, commit)
-		w.refused(errorOf(stranger.user.File(t.Context(), w.name("r"), "key.txt", "")), "not_found")
+		require.Regexp(t, `^404 not_found|^503 unavailable: .* for its new readers`, errorOf(stranger.user.File(t.Context(), w.name("r"), "key.txt", "")))
+		if named {
+			_, err := stranger.user.File(t.Context(), w.name("r"), "bulk/0", "")
+			require.NotEqual(t, http.StatusNotFound, contract.StatusOf(err), "a file that exists is never 404")
+		}
 		require.NotEmpty(t, w.search("repo:@/r").Results, "its readers see one commit or the other all along")
 	}
 	require.NoError(t, <-opened)

@@ -223,7 +223,7 @@ func (tr *trial) keepsPaging() (turn, end func()) {
 // too, and finds a broken promise if any other is refused as invalid.
 func requireNoFailure(t testing.TB, report *checker.Report) {
 	for kind, tally := range report.Errors {
-		require.Regexp(t, `: (forbidden|not_found|unauthenticated|changed|base_mismatch|missing_blobs)$|^file: invalid_request$`, kind, tally.Example)
+		require.Regexp(t, `: (forbidden|not_found|not_indexed|unauthenticated|changed|base_mismatch|missing_blobs)$|^file: invalid_request$`, kind, tally.Example)
 	}
 	for reason := range report.Partial {
 		require.Contains(t, []string{"limit", "lines", "locations", "budget"}, reason)

@@ -74,7 +74,8 @@ func (j judge) repository(r *read) {
 			j.notFound(r, j.visible(r.User, repo, r.Snapshot, taken))
 		}
 	}
-	if !r.ok() && !asBinary {
+	asUnindexed := r.Refusal != nil && r.Refusal.NotIndexed
+	if !r.ok() && !asBinary && !asUnindexed {
 		return
 	}
 	if len(meant) == 0 {
@@ -84,6 +85,10 @@ func (j judge) repository(r *read) {
 	meant = slices.DeleteFunc(meant, func(repo *repository) bool { return j.barredThen(r.User, repo, r.Snapshot, taken) })
 	if len(meant) == 0 {
 		j.broke(RuleSnapshot, "the caller couldn't read it when the snapshot was taken, and got %.300s", r.answer())
+		return
+	}
+	if asUnindexed {
+		j.explain(r, meant, taken, RuleInCommit, func(c *commit) bool { return c.id == "" })
 		return
 	}
 	switch r.kind() {

@@ -165,7 +165,7 @@ func (r *Report) tallyCall(kind string, c call) {
 	case c.ok():
 		r.Checked[kind]++
 	case c.Refusal != nil:
-		count(r.Errors, kind+": "+c.Refusal.Code, c)
+		count(r.Errors, kind+": "+c.Refusal.Cause(), c)
 	case c.Unsent:
 		count(r.Errors, kind+": no connection", c)
 	default:

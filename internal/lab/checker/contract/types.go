@@ -31,11 +31,20 @@ type Refusal struct {
 	Message    string   `json:"message"`
 	Hint       string   `json:"hint"`
 	Blobs      []string `json:"blobs,omitempty"`
+	NotIndexed bool     `json:"not_indexed,omitzero"`
 	RetryAfter string   `json:"retry_after,omitempty"`
 }
 
 func (r *Refusal) Error() string {
 	return fmt.Sprintf("%d %s: %s (%s)", r.Status, r.Code, r.Message, r.Hint)
+}
+
+// Cause is the code, but sets a repository that isn't indexed yet apart from a failure.
+func (r *Refusal) Cause() string {
+	if r.NotIndexed {
+		return "not_indexed"
+	}
+	return r.Code
 }
 
 // StatusOf returns the HTTP status behind a call's error: 200 for none, and 0 if no answer came.
