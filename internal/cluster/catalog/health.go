@@ -16,14 +16,21 @@ const memberTimeout = time.Second
 func (s *Server) Health(ctx context.Context, _ *wire.Empty) (*wire.CatalogHealth, error) {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	health := &wire.CatalogHealth{Address: s.config.Address, CaughtUp: s.live.Load() != nil, Release: wire.OwnRelease()}
-	var next sync.WaitGroup
+	health := &wire.CatalogHealth{Address: s.config.Address, Release: wire.OwnRelease()}
+	var asking sync.WaitGroup
+	asking.Go(func() { health.CaughtUp = s.answersUsers(ctx) })
 	if moving, canMove := s.config.Log.(*log.Moving); canMove {
-		next.Go(func() { health.NextEtcd = describeMembers(moving.NextMembers(ctx)) })
+		asking.Go(func() { health.NextEtcd = describeMembers(moving.NextMembers(ctx)) })
 	}
 	health.Etcd = describeMembers(s.config.Log.Members(ctx))
-	next.Wait()
+	asking.Wait()
 	return health, nil
+}
+
+// answersUsers reports whether anyone's search could begin here now. Only then can this replica stand in for another.
+func (s *Server) answersUsers(ctx context.Context) bool {
+	r := s.live.Load()
+	return r != nil && r.confirmed.Load() && r.catchUp(ctx) == nil
 }
 
 func describeMembers(members []log.Member) (described []*wire.EtcdMember) {

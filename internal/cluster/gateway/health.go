@@ -23,6 +23,8 @@ type health struct {
 	// nextEtcd is the one that the log has yet to move to, if any.
 	nextEtcd []api.EtcdMember
 	answers  []*wire.CatalogHealth
+	// gateways are the addresses of those that the leader hears, once it has told.
+	gateways []string
 }
 
 // memberStates is in order, best first.
@@ -43,9 +45,12 @@ func stateOf(m *wire.EtcdMember) string {
 func healthOf(answers []*wire.CatalogHealth) health {
 	h := health{answers: answers}
 	var present, next []*wire.EtcdMember
+	anyCaughtUp := slices.ContainsFunc(answers, (*wire.CatalogHealth).GetCaughtUp)
 	for _, answer := range answers {
 		if answer.CaughtUp {
 			h.catalogs = append(h.catalogs, answer.Address)
+		} else if anyCaughtUp {
+			continue // It may still be trying an etcd from which the log has moved.
 		}
 		present = append(present, answer.Etcd...)
 		if !slices.Equal(addressesOf(answer.NextEtcd), addressesOf(answer.Etcd)) {
@@ -117,6 +122,11 @@ func (h health) neededHosts(nodes []*wire.NodeStatus, shards []fanout.Holders) [
 	for host, count := range countByHost(h.catalogs) {
 		if count == len(h.catalogs) {
 			reasons[host] = append(reasons[host], "no other host has a catalog")
+		}
+	}
+	for host, count := range countByHost(h.gateways) {
+		if count == len(h.gateways) {
+			reasons[host] = append(reasons[host], "no other host has a gateway")
 		}
 	}
 	for host, count := range shardsAtStake(nodes, shards) {

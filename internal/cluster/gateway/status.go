@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -48,6 +50,7 @@ func (s *Server) status(c *call) error {
 	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()}); err == nil {
 		point = begun.Snapshot()
 	}
+	found.gateways = slices.Collect(maps.Keys(now.Gateways))
 	shards := s.cfg.Survey(c.r.Context(), point)
 	status := api.Status{
 		Version: release.Version(),
