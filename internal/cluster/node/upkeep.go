@@ -46,6 +46,13 @@ var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "spur_shard_upkeep_failures_total", Help: "Failed merges, saves, scrubs, checkpoints and repairs.",
 }, []string{"task"})
 
+// An alert sees an increase only of a counter that was there before.
+func init() {
+	for _, task := range []string{"check", "checkpoint", "merge", "repair", "save", "scrub"} {
+		upkeepFailures.WithLabelValues(task)
+	}
+}
+
 // attempt runs a job that can wait for its next turn if it fails.
 func (r *replica) attempt(job string, work func() error) {
 	err := work()

@@ -40,7 +40,7 @@ func (s *Supervisor) runOnce(stop context.Context, child *Child, env []string, o
 		// A paused child can't stop.
 		return errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Process.Signal(syscall.SIGCONT))
 	}
-	cmd.WaitDelay = stopLimit
+	cmd.WaitDelay = child.StopNotice + stopLimit
 	if _, err := cmd.StdinPipe(); err != nil {
 		return true, err
 	}

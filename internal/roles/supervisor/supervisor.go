@@ -37,6 +37,8 @@ type Child struct {
 	Env  []string `json:"-"`
 	// RestartEnv is added to Env for every start but the first.
 	RestartEnv []string `json:"-"`
+	// StopNotice is how long it goes on serving after the signal to stop, before it begins to drain.
+	StopNotice time.Duration `json:"-"`
 	// Listener, if set, is a listening socket that the child inherits as ListenerFD. No other program can take its port between two runs.
 	Listener *os.File `json:"-"`
 }

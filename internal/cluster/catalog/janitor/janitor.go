@@ -77,3 +77,10 @@ func NoteFailure(ctx context.Context, job string, err error) {
 func RenewCommand(why *wire.RenewCheckpoints) *wire.Command {
 	return &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}}
 }
+
+// An alert sees an increase only of a counter that was there before.
+func init() {
+	for _, task := range []string{"archive", "checkpoint", "collect", "rebuild", "repack", "room", "scrub"} {
+		Failures.WithLabelValues(task)
+	}
+}
