@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,10 +25,23 @@ const (
 func (s *Searcher) pinSnapshot(ctx context.Context, epoch uint64, after time.Duration, chosen bool) (unpin func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	pin := &wire.PinRequest{Snapshot: epoch, Linger: chosen}
-	pinning := time.AfterFunc(after, func() { _ = s.Catalog.HoldPin(ctx, pin) })
+	pinning := time.AfterFunc(after, func() { s.holdPin(ctx, pin) })
 	return func() {
 		pinning.Stop()
 		cancel()
+	}
+}
+
+// pinRetry spaces the attempts at a pin while no catalog leads.
+const pinRetry = 500 * time.Millisecond
+
+// holdPin tries until the pin is held or refused. Without it, a split may retire a shard that the answer still asks.
+func (s *Searcher) holdPin(ctx context.Context, pin *wire.PinRequest) {
+	for {
+		err := s.Catalog.HoldPin(ctx, pin)
+		if err == nil || rpc.IsFinal(err) || !wait.Sleep(ctx, pinRetry) {
+			return
+		}
 	}
 }
 
