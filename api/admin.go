@@ -173,6 +173,8 @@ type Machine struct {
 	Up       bool   `json:"up"`
 	Draining bool   `json:"draining"`
 	Zone     string `json:"zone,omitempty"`
+	// Unreachable means that it reports, and that its gateway can't call it at Address.
+	Unreachable bool `json:"unreachable,omitzero"`
 	// Weight is what its part of the load is in proportion to.
 	Weight float64 `json:"weight"`
 	// Version is empty if it has been down since this catalog began to lead.

@@ -1385,6 +1385,7 @@ components:
       type: object
       description: A shard process.
       properties:
+        unreachable: {type: boolean, description: "It reports, and its gateway can't call it."}
         name: {type: string}
         machine: {type: string}
         address: {type: string}

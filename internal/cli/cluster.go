@@ -121,6 +121,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 		if !m.Up {
 			state = "down"
 		}
+		if m.Unreachable {
+			state += ", but gateways can't call it"
+		}
 		if m.Draining {
 			state += ", draining"
 		}

@@ -3834,6 +3834,10 @@ type NodeReport struct {
 	Replicas []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its shards that have no replica here, and no checkpoint that is whole.
 	Unrestorable []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
+	// Its shards that have no replica here, because the last attempt to build one failed for another reason.
+	Unbuilt []uint32 `protobuf:"varint,240,rep,packed,name=unbuilt,proto3" json:"unbuilt,omitempty"`
+	// Set by the gateway that passes the report on, if its own calls don't reach the process.
+	Unreached bool `protobuf:"varint,241,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// The Cluster.History that its replicas follow. The leader of another hears only that the process is up.
 	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
@@ -3899,6 +3903,20 @@ func (x *NodeReport) GetUnrestorable() []uint32 {
 		return x.Unrestorable
 	}
 	return nil
+}
+
+func (x *NodeReport) GetUnbuilt() []uint32 {
+	if x != nil {
+		return x.Unbuilt
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
 }
 
 func (x *NodeReport) GetHistory() uint64 {
@@ -4911,6 +4929,8 @@ type NodeStatus struct {
 	Serving uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	// The shards that no other process serves, or will once a surplus replica is dropped.
 	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
+	// As in its last NodeReport.
+	Unreached bool `protobuf:"varint,241,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// Empty if this leader has had no report from it.
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// As in its last NodeReport.
@@ -4978,6 +4998,13 @@ func (x *NodeStatus) GetServingAlone() uint32 {
 		return x.ServingAlone
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
 }
 
 func (x *NodeStatus) GetVersion() string {
@@ -5332,13 +5359,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xed\x02\n" +
+	"standingIn\"\xa7\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
-	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
+	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x19\n" +
+	"\aunbuilt\x18\xf0\x01 \x03(\rR\aunbuilt\x12\x1d\n" +
+	"\tunreached\x18\xf1\x01 \x01(\bR\tunreached\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
@@ -5454,14 +5483,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xee\x01\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x8d\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
-	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
+	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x1d\n" +
+	"\tunreached\x18\xf1\x01 \x01(\bR\tunreached\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +

@@ -84,17 +84,3 @@ func TestDeletedContentLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
 	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
 	c.Await("the deleted file to leave the checkpoints", func(context.Context) error { return none(holders()) })
 }
-
-func TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a split stands still while the replica that uploads a half can't")
-	c := launch(t, 1, 2, "--checkpoint-every=1h")
-	c.fill()
-	cutOff := c.Members(harness.Shard)[0]
-	cutOff.Kill()
-	c.flags[harness.Shard] = []string{"--checkpoint-every=1h", "--store", filepath.Join(t.TempDir(), "unmounted")}
-	cutOff.Start()
-	c.AwaitHealthy()
-	c.splitFirst()
-	harness.AwaitGrown(t, c.admin)
-}

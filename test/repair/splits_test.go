@@ -168,3 +168,16 @@ func TestAHalfsLostLocationsAreRebuiltFromTrees(t *testing.T) {
 	verified := c.spur("verify")
 	require.Zero(t, verified.ExitCode, "%+v", verified)
 }
+
+func TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := launch(t, 1, 2, "--checkpoint-every=1h")
+	c.fill()
+	cutOff := c.Members(harness.Shard)[0]
+	cutOff.Kill()
+	c.flags[harness.Shard] = []string{"--checkpoint-every=1h", "--store", filepath.Join(t.TempDir(), "unmounted")}
+	cutOff.Start()
+	c.AwaitHealthy()
+	c.splitFirst()
+	harness.AwaitGrown(t, c.admin)
+}

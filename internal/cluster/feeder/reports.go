@@ -119,6 +119,8 @@ func (f *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Bri
 	var heard lastTime
 	heard.mark()
 	go func() {
+		reached := f.watchReach(stream.Context(), first.Node)
+		first.Unreached = !reached.Load()
 		f.reports.add(first)
 		for {
 			report, err := stream.Recv()
@@ -126,6 +128,7 @@ func (f *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Bri
 				return
 			}
 			heard.mark()
+			report.Unreached = !reached.Load()
 			f.reports.add(report)
 		}
 	}()

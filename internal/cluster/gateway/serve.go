@@ -53,6 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.C
 	}
 	s.draining.Store(true)
 	time.Sleep(notice)
+	s.cfg.Searcher.EndExports()
 	defer time.AfterFunc(drainTime, cancelRequests).Stop()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime+answerTime)
 	defer cancel()

@@ -80,7 +80,7 @@ func (s *Server) status(c *call) error {
 		status.Machines = append(status.Machines, api.Machine{
 			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(), Version: n.Version,
 			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
-			Zone: n.Node.GetZone(), Weight: toThousandths(n.Node.Capacity()),
+			Unreachable: n.Unreached && !n.Node.GetDown(), Zone: n.Node.GetZone(), Weight: toThousandths(n.Node.Capacity()),
 		})
 	}
 	return c.answer(status)

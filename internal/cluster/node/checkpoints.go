@@ -139,7 +139,7 @@ func (r *replica) askToRenew() {
 
 // renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on, or that a split waits for them.
 func (r *replica) renewCheckpoints() {
-	var uploader uploadWatch
+	var uploader, splitUploader uploadWatch
 	for {
 		select {
 		case <-r.renewals:
@@ -155,7 +155,8 @@ func (r *replica) renewCheckpoints() {
 				uploader = uploadWatch{}
 			}
 			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number) || uploader.stuck(kept.List, unstoredPauses))
-			isAwaited := kept.SplitWaits && r.feed.uploads(r.number) && r.applied.Load() >= r.firstHead
+			splitWaits := kept.SplitWaits && r.applied.Load() >= r.firstHead
+			isAwaited := splitWaits && (r.feed.uploads(r.number) || splitUploader.stuck(kept.List, r.splitPauses()))
 			switch {
 			case mayUpload:
 				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
@@ -168,6 +169,12 @@ func (r *replica) renewCheckpoints() {
 		r.askToRenew()
 		wait.Sleep(r.ctx, jitter(renewPause))
 	}
+}
+
+// splitPauses is how long the twin of a half's uploader waits before it steps in. It allows for a slow upload of the whole half.
+func (r *replica) splitPauses() int {
+	const bytesPerPause = 4 << 20
+	return unstoredPauses + int(r.engine.DiskBytes()/bytesPerPause)
 }
 
 // scrubCheckpoints reads the shard's checkpoints from the store, if this replica is the one that uploads them.

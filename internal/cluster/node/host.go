@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -43,6 +44,8 @@ type host struct {
 	open atomic.Pointer[replica]
 	// unrestorable is set once it is sure that neither the folder nor any checkpoint is whole.
 	unrestorable atomic.Bool
+	// unbuilt says that the last attempt to prepare the folder failed, and not for damage, which any other process would meet too.
+	unbuilt atomic.Bool
 }
 
 func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host {
@@ -75,6 +78,7 @@ func (h *host) run() {
 	folder := &restorer{host: h}
 	for {
 		kept, err := folder.prepare()
+		h.unbuilt.Store(err != nil && !errors.Is(err, checkpoint.ErrDamaged))
 		if err == nil {
 			err = h.runReplica(kept, folder.isNew)
 			folder.note(err)

@@ -81,6 +81,8 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Replicas = append(report.Replicas, r.report())
 			} else if h.unrestorable.Load() {
 				report.Unrestorable = append(report.Unrestorable, h.number)
+			} else if h.unbuilt.Load() {
+				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
 		report.TableRoom = n.tableRoom()

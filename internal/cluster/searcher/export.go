@@ -165,9 +165,13 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	return done, err
 }
 
+// EndExports brings every export to its deadline, so that it closes with a cursor that another gateway can resume.
+func (s *Searcher) EndExports() { s.exportsEnd.Store(true) }
+
 // checkDeadline returns errDeadline if it is time to stop.
 func (e *export) checkDeadline() error {
-	if e.moved.Load() && time.Now().After(e.deadline) {
+	isDue := time.Now().After(e.deadline) || e.exportsEnd.Load()
+	if e.moved.Load() && isDue {
 		return errDeadline
 	}
 	return nil

@@ -12,6 +12,7 @@ package searcher
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -61,6 +62,8 @@ type Config struct {
 type Searcher struct {
 	Config
 	slow slowQueries
+	// exportsEnd is set by EndExports.
+	exportsEnd atomic.Bool
 	// slowLog limits the log's lines about slow searches, since under overload all are slow.
 	slowLog *rate.Limiter
 	// ahead limits the calls of BeginAhead.

@@ -100,7 +100,7 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 		return nil, nil, nil
 	}
 	if p.sets.Len() == 0 {
-		if len(p.open) >= s.config.MinNodes {
+		if len(p.open)+s.drained() >= s.config.MinNodes {
 			p.first()
 		}
 		return p.changes, nil, nil
@@ -123,6 +123,16 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	return p.changes, forget, splits
 }
 
+// drained counts the processes that a first placement mustn't wait for. A restored cluster keeps its drains.
+func (s *survey) drained() (count int) {
+	for _, logged := range s.roster.layout.Nodes {
+		if logged.Draining {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *survey) newPlanner() *planner {
 	p := &planner{survey: s, sets: sharding.NewTable[*replicaSet](s.roster.placed.Span())}
 	size := len(s.roster.layout.Nodes)
@@ -131,7 +141,7 @@ func (s *survey) newPlanner() *planner {
 		n := s.roster.nodes[logged.Name]
 		disks[logged.Machine] = cmp.Or(disks[logged.Machine], &disk{})
 		n.usage = usage{disk: disks[logged.Machine], zone: logged.FailureDomain(), capacity: logged.Capacity()}
-		n.isOpen = !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter
+		n.isOpen = !logged.Draining && !n.unreached && !n.heard.IsZero() && s.silence(n) < quietAfter
 		if n.isOpen {
 			p.open = append(p.open, n)
 			p.openCapacity += n.capacity

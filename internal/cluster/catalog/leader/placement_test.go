@@ -26,6 +26,8 @@ type farm struct {
 	building map[string]bool
 	// pushes is what every replica reports of the pending pushes.
 	pushes map[uint64]wire.PushState
+	// editReport, if set, changes each report before the leader gets it.
+	editReport func(*wire.NodeReport)
 }
 
 func newFarm(t testing.TB, shards, replicas uint32) *farm {
@@ -64,6 +66,9 @@ func (f *farm) round() (changed bool) {
 	}
 	f.leader.roster.follow(f.layout)
 	for _, report := range reports {
+		if f.editReport != nil {
+			f.editReport(report)
+		}
 		if !report.Node.Down {
 			f.leader.Report(f.now, report)
 		}

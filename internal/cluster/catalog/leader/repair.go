@@ -56,7 +56,7 @@ func (p *planner) keepers(shard uint32) []*node {
 	keep := make([]*node, 0, len(set.nodes))
 	for _, n := range set.nodes {
 		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
-		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !sharesMachine(n, keep) {
+		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !p.isHopeless(n, shard) && !sharesMachine(n, keep) {
 			keep = append(keep, n)
 		}
 	}
@@ -95,7 +95,7 @@ func (r replicaSet) unreplaced(keep []*node) string {
 
 // mayNeedAnother reports whether a replica doesn't serve, or fails to stage a push, of which another may have the last good copy.
 func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
-	return p.standing(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
+	return n.unreached || p.standing(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
 }
 
 // replacement returns where to build a replica that a shard lacks, or nil if that can't begin now. Waiting

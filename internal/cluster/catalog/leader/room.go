@@ -21,7 +21,7 @@ type usage struct {
 	zone     string
 	// guests is the load of its stand-ins, as the round began, whose homes may return.
 	guests int
-	// isOpen says that it is up, and not drained.
+	// isOpen says that it is up, can be called, and isn't drained.
 	isOpen bool
 	disk   *disk
 }
@@ -66,7 +66,7 @@ func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
 func (p *planner) takesMore(n *node) bool {
 	stalled := n.isBusy() && p.now.Sub(n.busySince) >= p.config.RebuildAfter
 	spares := (n.disk.replicas + replicasPerSpare) / replicasPerSpare
-	return n.isOpen && !stalled && p.hasRoom(n, n.disk.incoming+1+spares)
+	return n.isOpen && !stalled && !p.wasLongHindered(n) && p.hasRoom(n, n.disk.incoming+1+spares)
 }
 
 // hasRoom reports whether a node's disk has the space for so many more replicas, as far as is known.

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -44,6 +45,7 @@ type node struct {
 	// standing is as of the last decision.
 	standing standing
 	homecoming
+	hindrance
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
 	// chargedUs and busyUs are as in its report.
@@ -93,6 +95,7 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n.excused, n.freeBytes = 0, report.FreeBytes
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
+	n.noteHindrance(now, report, l.config.RebuildAfter)
 	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
 		n.replicas[replica.Shard] = replica
@@ -225,6 +228,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	for _, n := range v.Map().Nodes {
 		heard := l.roster.node(n.Name)
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
+		byNode[n.Name].Unreached = heard.unreached
 	}
 	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64
@@ -256,9 +260,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	return status
 }
 
-// serving returns the nodes whose replicas of a shard are current.
+// serving returns the nodes whose replicas of a shard are current, and can be called.
 func (s *survey) serving(shard uint32) []*node {
-	return slices.DeleteFunc(slices.Clone(s.roster.placed.At(shard)), func(n *node) bool { return s.standing(n, shard) != current })
+	return slices.DeleteFunc(slices.Clone(s.roster.placed.At(shard)), func(n *node) bool { return n.unreached || s.standing(n, shard) != current })
 }
 
 // withoutCover returns those of a shard's serving nodes that can't be spared. A replica that

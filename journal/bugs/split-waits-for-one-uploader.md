@@ -1,0 +1,11 @@
+# A split stood still while one replica couldn't upload
+
+**How it showed.** A model that tested growing a cluster found it. A disk filled in mid-split, and the status gave no reason.
+
+**Cause.** Only a half's first replica took the checkpoints that the split awaited.
+
+**Fix.** Its twin steps in after 10 seconds, and one more for each 4 MiB. With one replica there is no twin, and that wait is still unnamed.
+
+**Test.** `TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint`.
+
+**Cost.** On a very slow store a half may be uploaded twice.
