@@ -52,6 +52,7 @@ type Catalog interface {
 
 // Searcher is searcher.Searcher.
 type Searcher interface {
+	EndExports()
 	ingest.Blobs
 	verify.Shards
 	BeginAhead(context.Context, *wire.Credentials, *api.SearchRequest) (*searcher.Begun, error)
