@@ -72,3 +72,15 @@ The first caller's searches had a p99 of 29 ms meanwhile, and their clicks 249 m
   `common_patterns.go` reads them now.
 - Outside Go, type parameters have no definition. Nor have names that a macro declares. Aliases in `tsconfig.json` aren't read: such an import is matched by its last part.
 - Nothing was timed on a wide cluster, where each of a click's searches takes as long as any other does.
+
+## How often a sure answer is wrong
+
+At fed33ff0, with 1,500 clicks each. The oracles err too, so these are disagreements. C wasn't measured.
+
+| Oracle | Repository | Sure | Sure, and disagreeing | First, of names that it defines |
+|---|---|---|---|---|
+| TypeScript's checker | eslint | 1231 | 25 | 90.4% |
+| TypeScript's checker | rxjs | 987 | 11 | 73.4% |
+| TypeScript's checker | svelte | 1245 | 16 | 93.2% |
+| TypeScript's checker | zod | 1000 | 17 | 86.4% |
+| javac | gson | 983 | 10 | 94.4% |
