@@ -1,0 +1,13 @@
+# Surveys believed a 404, and failed on ordinary changes
+
+**Found by** a model that tested sign-in and permissions, and another that tested Spur's assumptions about code hosts.
+
+**How it showed.** A proxy's 404s stripped readers. A deleted organisation, a growing Gitea or its wrong counts of teams failed every pass.
+
+**Cause.** A 404 counted as a deletion, and any change of a total as an error.
+
+**Fix.** A part has gone only if a later listing lacks it. A named organisation is a part, except for a GitHub App. Totals may grow, and teams are paged to the end.
+
+**Test.** The tester's script passes. The project has no test of its own for it yet.
+
+**Cost.** One more request for each listing of a Gitea team.

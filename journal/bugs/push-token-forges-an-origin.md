@@ -1,0 +1,13 @@
+# A push token forged what a sync trusts
+
+**Found by** a model that tested sign-in and permissions.
+
+**How it showed.** One push had the sync copy another owner's private repository into a public one. An id in a source's text gave a repository another's readers.
+
+**Cause.** Such a token could write a whole origin, and the sync took origins for its own word.
+
+**Fix.** `CheckTokenOrigin` compares the origin before and after, in either spelling. The leader asks before it logs the command, so it needs no new format. A sync fills a second copy only if their histories meet. Asking that of every repository under another name stranded one in the random histories, so a stored forgery that is a target's only copy is still believed.
+
+**Test.** `TestAPushTokenWritesNothingThatASyncTrusts`.
+
+**Cost.** Taking over a mirrored repository needs the admin token.
