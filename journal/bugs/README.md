@@ -3,6 +3,56 @@
 Each page tells of one bug: how it showed, its cause, the fix, its test and what the fix cost.
 A page describes the code of its time. [The decisions](../README.md) say which designs are current.
 
+## Since fed33ff0
+
+- [A double click revoked two tokens](a-double-click-revoked-two-tokens.md)
+- [A double click signed the user out, or wiped a new token's secret](a-double-click-signed-out.md)
+- [A last page claimed to be every file](a-last-page-claimed-every-file.md)
+- [The page showed a newer commit with no notice](a-newer-commit-came-with-no-notice.md)
+- [An estimate dropped filters for what was on the screen](an-estimate-dropped-filters.md)
+- [An open tab kept private code after its session](an-idle-tab-kept-private-code.md)
+- [Back showed a private query to the next user](back-showed-a-link-from-before-the-sign-in.md)
+- [Banned members and guests read code](banned-members-and-guests-read.md)
+- [A copy of the store with bad bytes replaced the original](copy-with-bad-bytes-becomes-the-store.md)
+- [Counts left default branches out](counts-left-default-branches-out.md)
+- [A drain never ended beside a machine that could build nothing](drain-waits-for-a-machine-without-its-store.md)
+- [A split ended an export whose pin had met an election](export-loses-its-pin.md)
+- [An export outlasted the removal of its reader](export-outlasts-a-removal.md)
+- [During a move of etcd, the status denied the quorum](false-loss-of-quorum.md)
+- [The alert on upkeep missed the first failure](first-failure-of-upkeep-unseen.md)
+- [A name that a killed backup had left passed for a copy](killed-backup-leaves-a-false-copy.md)
+- [Three kinds of link broke after a push](links-broke-after-a-push.md)
+- [Two loggers' prefixes spoilt the suggestion](log-prefixes-spoilt-the-suggestion.md)
+- [MCP read another ref](mcp-read-another-ref.md)
+- [`spur move` left `--s3-role` out of the flags that it printed](move-omits-the-role.md)
+- [After a move, nothing showed that backups had stopped](move-silences-the-backup-alert.md)
+- [A move gave up the original for an earlier backup that had gone bad](move-trusts-a-rotten-backup.md)
+- [After the lease had ended, nobody could sign out](no-way-out-after-the-lease.md)
+- [Surveys believed a 404, and failed on ordinary changes](one-part-of-a-host-stops-all-passes.md)
+- [A push that was pending at lost manifests was never read again](pending-push-lost-with-the-manifests.md)
+- [A push token forged what a sync trusts](push-token-forges-an-origin.md)
+- [A push token starved the admin's change](push-token-starves-the-admin.md)
+- [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)
+- [A rename misled clicks](renames-misled-clicks.md)
+- [Replicas moved to machines that no gateway could call](replicas-move-to-unreachable-machines.md)
+- [A reset left the copied rights](reset-leaves-copied-rights.md)
+- [A graceful restart broke off exports](restart-breaks-off-exports.md)
+- [A backup that was restored onto several new machines served nothing](restore-on-new-machines-serves-nothing.md)
+- [A restore that was killed at its end couldn't go on](restore-refuses-its-own-seed.md)
+- [A restored cluster with a drained machine never placed a shard](restore-waits-for-a-drained-machine.md)
+- [A newcomer to the roster saw a replaced commit](roster-newcomer-sees-a-replaced-commit.md)
+- [A salvage of an earlier release's checkpoint kept its old classes](salvage-skips-the-upgrade.md)
+- [A split stood still while one replica couldn't upload](split-waits-for-one-uploader.md)
+- [The status allowed stopping the last gateway](status-allows-stopping-the-last-gateway.md)
+- [The status allowed stopping the only catalog that answered users](status-counts-an-unconfirmed-catalog.md)
+- [A supervisor killed its gateway 15 seconds into a longer notice](stop-notice-cut-short.md)
+- [A sync granted before it fetched, and pushed before it narrowed](sync-grants-before-it-fetches.md)
+- [The nearest uses were left out](the-nearest-uses-were-left-out.md)
+- [The status lacked warnings](the-status-page-lacked-warnings.md)
+- [After a resize, the cluster's true shape was refused](true-shape-refused-after-a-resize.md)
+- [Try again hid a failed revocation](try-again-did-not-revoke.md)
+- [A withheld repository looked empty](withheld-repositories-looked-empty.md)
+
 ## Since d26cf91
 
 - [A cached slice outlived its replica](a-slice-outlived-its-replica.md)
