@@ -1003,6 +1003,7 @@ components:
       type: object
       required: [repo, commit, files]
       properties:
+        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         repo: {type: string}
         branch: {type: string, description: "The default branch's name. Without it the name stays."}
         commit: {type: string}

@@ -5,6 +5,13 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A fork without traces was published](a-fork-without-traces-was-published.md)
+- [A former source's refs stayed](a-former-sources-refs-stayed.md)
+- [A restart dropped stale](a-restart-dropped-stale.md)
+- [Edited-out text stayed public](edited-out-text-stayed-public.md)
+- [Everyday git deleted refs](everyday-git-deleted-refs.md)
+- [Main named the wrong commit](main-named-the-wrong-commit.md)
+- [Two machines replaced a folder](two-machines-replaced-a-folder.md)
 - [A double click revoked two tokens](a-double-click-revoked-two-tokens.md)
 - [A double click signed the user out, or wiped a new token's secret](a-double-click-signed-out.md)
 - [A last page claimed to be every file](a-last-page-claimed-every-file.md)

@@ -1,0 +1,13 @@
+# A restart dropped stale
+
+**Found by** a model that tested pushing and mirroring.
+
+**How it showed.** A clone that had lost its `.git` looked fresh after a restart.
+
+**Cause.** A new follower knew nothing of it.
+
+**Fix.** It recalls those from the server's list.
+
+**Test.** `TestALeftOutCloneStaysStaleThroughARestart`.
+
+**Cost.** Not measured.
