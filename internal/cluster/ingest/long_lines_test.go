@@ -9,6 +9,9 @@ import (
 )
 
 func TestALongLineTakesNoMoreMemoryThanItWasAdmittedWith(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector's build allocates differently")
+	}
 	const size = 8 << 20
 	// In each line, @ stands for many letters, and # for many digits.
 	for pattern, isValid := range map[string]bool{
