@@ -1077,6 +1077,10 @@ components:
     RepoPatch:
       type: object
       properties:
+        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
+        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
+        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
+        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         <<: *settings
         name: {type: string}
     Repo:

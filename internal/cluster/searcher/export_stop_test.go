@@ -20,8 +20,13 @@ func TestAnExportClosesWithACursorWhenItsGatewayStops(t *testing.T) {
 		time.AfterFunc(time.Second, gateway.EndExports)
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 		defer cancel()
-		done, err := gateway.Export(ctx, nil, &api.ExportRequest{Query: w.query}, nil)
+		done, err := gateway.Export(ctx, nil, &api.ExportRequest{Query: w.query}, unusedOutput{})
 		require.NoError(t, err)
 		require.NotEmpty(t, done.Cursor)
 	})
 }
+
+// unusedOutput serves an export that finds no file.
+type unusedOutput struct{ ExportOutput }
+
+func (unusedOutput) CheckEachPiece(func() error) {}
