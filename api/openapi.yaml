@@ -1062,6 +1062,8 @@ components:
     RepoSettings:
       type: object
       properties: &settings
+        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
+        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         public: {type: boolean}
         readers: {$ref: "#/components/schemas/Readers"}
         stars: {type: integer, minimum: 0}
@@ -1077,10 +1079,6 @@ components:
     RepoPatch:
       type: object
       properties:
-        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
-        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
-        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
-        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         <<: *settings
         name: {type: string}
     Repo:

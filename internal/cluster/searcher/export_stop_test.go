@@ -25,8 +25,3 @@ func TestAnExportClosesWithACursorWhenItsGatewayStops(t *testing.T) {
 		require.NotEmpty(t, done.Cursor)
 	})
 }
-
-// unusedOutput serves an export that finds no file.
-type unusedOutput struct{ ExportOutput }
-
-func (unusedOutput) CheckEachPiece(func() error) {}
