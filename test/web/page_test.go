@@ -290,8 +290,8 @@ func signIn(b *tab, c *harness.Cluster) {
 
 	b.click("#account button")
 	b.expectLeft()
-	b.eval("history.back()")
-	b.expectSays(".empty", "Only public repositories were searched")
+	b.returnToEntry(b.eval("navigation.currentEntry.index - 1"))
+	b.expectLeft()
 
 	b.open("/#token=" + c.AdminToken)
 	b.expectTexts(".user", "admin")
