@@ -1061,17 +1061,18 @@ components:
 
     RepoSettings:
       type: object
-      properties: &settings
+      properties:
+        <<: &settings
+          public: {type: boolean}
+          readers: {$ref: "#/components/schemas/Readers"}
+          stars: {type: integer, minimum: 0}
+          fork: {type: boolean}
+          archived: {type: boolean}
+          source: {$ref: "#/components/schemas/Source"}
+          origin: {$ref: "#/components/schemas/Origin"}
+          web_url: {$ref: "#/components/schemas/WebURL"}
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
-        public: {type: boolean}
-        readers: {$ref: "#/components/schemas/Readers"}
-        stars: {type: integer, minimum: 0}
-        fork: {type: boolean}
-        archived: {type: boolean}
-        source: {$ref: "#/components/schemas/Source"}
-        origin: {$ref: "#/components/schemas/Origin"}
-        web_url: {$ref: "#/components/schemas/WebURL"}
     WebURL:
       type: string
       maxLength: 1024
@@ -1080,6 +1081,8 @@ components:
       type: object
       properties:
         <<: *settings
+        drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
+        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         name: {type: string}
     Repo:
       type: object
