@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func vendored(line api.PushLine) api.PushLine {
@@ -58,14 +59,12 @@ func TestAChangeOfAttributesNeedsContentThatADamagedRepositoryMayHaveLost(t *tes
 	c.must(change("c1", "c2"), vendored(reference("a", "1")))
 }
 
-// Only its shard can tell a sound file from a lost one.
-func TestADamagedRepositorysSoundFileChangesItsAttributesByIDOnceItsShardAnswers(t *testing.T) {
+func TestADamagedRepositorysSoundFileChangesItsAttributesByIDWithNoShardUp(t *testing.T) {
+	knownbug.Expect(t, "in a damaged repository, a change of attributes by blob id gets 422 while its shard is down")
 	c := newCluster(t)
 	c.must(full("c1"), inline("lost", "1"))
 	c.damaged, c.shardsDown = true, true
 	c.must(change("c1", "c2"), inline("sound", "2"))
-	require.Equal(t, api.CodeMissingBlobs, c.push(change("c2", "c3"), vendored(reference("sound", "2"))))
-	c.shardsDown = false
 	c.must(change("c2", "c3"), vendored(reference("sound", "2")))
 }
 

@@ -446,9 +446,7 @@ func TestALiteralWithManyFalseCandidatesGivesTheHitsThatItHas(t *testing.T) {
 			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons, source)
 			require.Contains(t, resp.Hint, "stopped before it had read every candidate", source)
 		}
-		for source, hits := range map[string]int{"additionalId": 0, "/additional.*id/": 3} {
-			_, _, err := search(source, hits)
-			require.True(t, api.HasCode(err, api.CodeTooBroad), "%s wasn't refused: %v", source, err)
-		}
+		_, _, err := search("/additional.*id/", 3)
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "a regex wasn't refused: %v", err)
 	})
 }

@@ -1,0 +1,88 @@
+//go:build integration
+
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
+)
+
+// loneWorld has a cluster of its own, with one shard.
+func loneWorld(t *testing.T, flags ...string) *world {
+	return newWorld(t, harness.Up(t, append(flags, "--shards", "1", "--nodes", "1", "--replicas", "1")...))
+}
+
+func TestAlternativesThatDifferInOneLetterMarkTheirDefinitions(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "/getX|getY/ neither ranks nor marks definitions")
+	w := loneWorld(t)
+	w.create("r")
+	w.push("r", files{"a.go": "package a\nfunc getX() {}\n"})
+	require.True(t, w.only("/getX|getY/").Lines[0].Definition)
+}
+
+func TestAWholeWordBeyondASCIIGoesBeforeItsSubstrings(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "whole words go before substrings only in ASCII")
+	w := loneWorld(t)
+	w.create("r")
+	w.push("r", files{"part.py": "print(dateigrößen)\n", "tests/whole.py": "print(größe)\n"})
+	require.Equal(t, "tests/whole.py", w.search("größe").Results[0].Locations[0].Path)
+}
+
+func TestNoLocationIsGivenALineThatMatchesOnlyInItsCopy(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a search gives a location a line that matches only in an identical file")
+	w := loneWorld(t)
+	w.create("r")
+	text := "def twinfn():\n    alphaone = 1\n"
+	w.push("r", files{"a.py": text, "b.txt": text})
+	for _, result := range w.search("symbol:twinfn OR alphaone").Results {
+		if result.Locations[len(result.Locations)-1].Path == "b.txt" {
+			require.Len(t, result.Lines, 1)
+		}
+	}
+}
+
+func TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a huge repository ranks as before while it is refiled")
+	w := loneWorld(t)
+	w.put("small", contract.Settings{Public: true, Stars: 300})
+	w.push("small", files{"x.go": "// needle one\n"})
+	many := numbered(20_000, "text")
+	many["x.go"] = "// needle two\n"
+	w.put("big", contract.Settings{Public: true})
+	w.push("big", many)
+	for range 5 {
+		for stars, first := range map[int]string{100_000: "big", 0: "small"} {
+			w.patch("big", contract.Patch{"stars": stars})
+			require.Equal(t, w.name(first), w.search("needle").Results[0].Locations[0].Repo)
+		}
+	}
+}
+
+func TestOneOwnerLeavesRoomForTheFilesOfOthers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "one pusher can use up the room for files, and then everyone's pushes are refused")
+	w := loneWorld(t, "--table-mib", "1")
+	push := func(repo string, count int) error {
+		return errorOf(w.admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "c", Full: true, Files: numbered(count, repo).list()}))
+	}
+	harness.Eventually(t, "the first owner is refused", func(context.Context) error {
+		err := push(unique("greedy/r"), 1500)
+		if err != nil && strings.Contains(err.Error(), "the shards lack the memory") {
+			return nil
+		}
+		return fmt.Errorf("the last push gave %v", err) //nolint:errorlint // It may be nil.
+	})
+	require.NoError(t, push("other/r", 1600))
+}
