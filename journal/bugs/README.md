@@ -110,6 +110,13 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Up to d26cf91
 
+- [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
+- [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
+- [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
+- [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)
+- [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
+- [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
+- [One search of a large file took half a gigabyte of a shard process](one-search-took-half-a-gigabyte.md)
 - [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
 - [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)
 - [-o printed what was no match](only-matching-prints-no-match.md)
