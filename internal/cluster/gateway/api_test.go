@@ -197,7 +197,7 @@ type failingExport struct {
 func (f failingExport) Export(_ context.Context, _ *wire.Credentials, _ *api.ExportRequest, out searcher.ExportOutput) (*api.ExportDone, error) {
 	for range *f.lines {
 		file := &api.ExportFile{Blob: blob.Empty.String()}
-		out.BeginFile(file)
+		out.BeginFile(1, file)
 		if err := out.EndFile(file); err != nil {
 			return nil, err
 		}

@@ -61,9 +61,9 @@ func (s *Server) export(c *call) error {
 	done, err := s.cfg.Searcher.Export(c.r.Context(), c.who.Credentials(), req, out)
 	if err == nil {
 		s.metrics.partial(done.PartialReasons)
-		return out.end(done)
+		err = out.end(done)
 	}
-	if c.written {
+	if err != nil && c.written {
 		out.fail(c.refusalOf(err))
 	}
 	return err

@@ -3,17 +3,12 @@ package gateway
 import (
 	"bytes"
 	"net/http"
-	"time"
 
 	"github.com/spur-search/spur/api"
 )
 
-const (
-	// streamBuffer makes a large answer's writes large, and holds all of a usual page.
-	streamBuffer = 256 << 10
-	// exportFlush shows a slow export's progress.
-	exportFlush = 200 * time.Millisecond
-)
+// streamBuffer makes a large answer's writes large, and holds all of a usual page.
+const streamBuffer = 256 << 10
 
 // stream writes an answer as it is made. Until its first write, an error can still have its own status.
 type stream struct {
@@ -46,10 +41,6 @@ func (s *stream) AddLine(line *api.Line) {
 	s.writeIfFull()
 }
 
-func (s *stream) CheckEachPiece(check func() error) { s.check = check }
-
-func (s *stream) Sent() int { return s.sent }
-
 func (s *stream) Size() int { return s.sent + len(s.b) }
 
 func (s *stream) writeIfFull() {
@@ -59,20 +50,29 @@ func (s *stream) writeIfFull() {
 }
 
 func (s *stream) write() {
+	if len(s.b) > 0 {
+		s.checkPiece()
+	}
+	s.sendPiece()
+}
+
+func (s *stream) checkPiece() {
+	if s.err == nil && s.c.written && s.check != nil {
+		s.err = s.check()
+	}
+}
+
+func (s *stream) sendPiece() {
 	if !s.c.written {
 		s.c.w.Header().Set("Content-Type", s.contentType)
 		if s.disposition != "" {
 			s.c.w.Header().Set("Content-Disposition", s.disposition)
 		}
 	}
-	hasBytes := len(s.b) > 0
-	if s.err == nil && hasBytes && s.c.written && s.check != nil {
-		s.err = s.check()
-	}
 	if s.err == nil {
 		_, s.err = s.c.Write(s.b)
 	}
-	if s.err == nil && hasBytes {
+	if s.err == nil && len(s.b) > 0 {
 		s.isMidLine = s.b[len(s.b)-1] != '\n'
 	}
 	s.sent += len(s.b)
@@ -99,6 +99,8 @@ func (s *stream) Flush() error {
 
 // pageStream is a searcher.PageOutput.
 type pageStream struct{ stream }
+
+func (s *pageStream) CheckEachPiece(check func() error) { s.check = check }
 
 func (s *pageStream) Capacity() int {
 	if s.c.outer != nil {
@@ -128,49 +130,4 @@ func (s *pageStream) end(page *api.SearchResponse) error {
 		return err
 	}
 	return s.writeRest()
-}
-
-// exportStream is a searcher.ExportOutput.
-type exportStream struct {
-	stream
-	flushed time.Time
-}
-
-func (s *exportStream) BeginFile(file *api.ExportFile) {
-	*s.c.trail.Results++
-	s.beginFile(file)
-}
-
-func (s *exportStream) EndFile(file *api.ExportFile) error {
-	s.endFile(file)
-	// Sending early has pieces end with whole lines, unless those are long.
-	if time.Since(s.flushed) < exportFlush && len(s.b) < streamBuffer/2 {
-		return s.err
-	}
-	s.flushed = time.Now()
-	return s.Flush()
-}
-
-// fail sends what the caller may still have, and ends the export with a line for the error.
-func (s *exportStream) fail(refusal *api.Error) {
-	s.write()
-	var last bytes.Buffer
-	if s.isMidLine {
-		last.WriteByte('\n')
-	}
-	if api.Encode(&last, api.ErrorResponse{Error: refusal}) == nil {
-		_, _ = s.c.Write(last.Bytes()) // If the client has gone, there is no one to tell.
-		s.c.Flush()
-	}
-}
-
-// end writes the closing line.
-func (s *exportStream) end(last *api.ExportDone) error {
-	line := bytes.NewBuffer(s.b)
-	if err := api.Encode(line, last); err != nil {
-		return err
-	}
-	s.b = line.Bytes()
-	s.write()
-	return s.err
 }

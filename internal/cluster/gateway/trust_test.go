@@ -2,15 +2,21 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 func (c *cluster) tokenThatPushes() string {
@@ -117,4 +123,58 @@ func TestAnExportThatLosesItsReaderSaysSo(t *testing.T) {
 	require.True(t, lines.Scan())
 	require.Equal(t, api.CodeUnauthenticated, as[api.ErrorResponse](c, reply{body: lines.Bytes()}).Error.Code)
 	require.False(t, lines.Scan())
+}
+
+func TestAnExportThatLosesARepositoryGoesOnWithoutIt(t *testing.T) {
+	c := start(t)
+	// The copies of a file come in one round, so all are on their way when the first has gone out.
+	for _, lines := range []int{1, 200} {
+		var copies []string
+		for i := range 10 {
+			copies = append(copies, fmt.Sprintf(`{"path": "%d", "content": %q}`, i, strings.Repeat("secret"+strings.Repeat("x", 900)+"\n", lines)))
+		}
+		c.push(fmt.Sprint("c", lines), copies...)
+		c.ok(root, "PATCH repos/o/r", `{"readers": ["user:ann"]}`)
+		rest := c.restOf(c.token("ann"), "export?q=secret", func() { c.ok(root, "PATCH repos/o/r", `{"readers": []}`) })
+		require.NotContains(t, rest, "secret")
+		closing := as[api.ExportDone](c, reply{body: []byte(rest)})
+		require.True(t, closing.Done, rest)
+		require.Equal(t, 1, closing.Files)
+	}
+}
+
+// losingExport writes a file for each of its lengths. From the second on, every other is of a repository that is lost.
+type losingExport struct {
+	Searcher
+	lengths []int
+}
+
+func (l losingExport) Export(_ context.Context, _ *wire.Credentials, _ *api.ExportRequest, out searcher.ExportOutput) (*api.ExportDone, error) {
+	out.DropLost(func(repos *roaring.Bitmap) (*roaring.Bitmap, error) {
+		return roaring.And(repos, roaring.BitmapOf(1)), nil
+	})
+	for i, length := range l.lengths {
+		file := &api.ExportFile{Path: fmt.Sprint(i), Blob: blob.Empty.String()}
+		out.BeginFile(uint32(i%2), file)
+		for range length {
+			out.AddLine(&api.Line{Number: 1, Text: strings.Repeat("x", 1000)})
+		}
+		if err := out.EndFile(file); err != nil {
+			return nil, err
+		}
+	}
+	return &api.ExportDone{Done: true}, nil
+}
+
+func TestDroppedLinesLeaveTheOthersOfAnExportWhole(t *testing.T) {
+	lengths := []int{1, 1, 1, 1, 1, 900, 900, 1, 1, 1, 100, 200, 1, 1}
+	c := start(t, func(cfg *Config) { cfg.Searcher = losingExport{cfg.Searcher, lengths} })
+	lines := bytes.Split(bytes.TrimSpace(c.ok(root, "GET export?q=a", "").body), []byte("\n"))
+	require.Len(t, lines, len(lengths)/2+1)
+	for i, line := range lines[:len(lines)-1] {
+		file := as[api.ExportFile](c, reply{body: line})
+		require.Equal(t, fmt.Sprint(2*i), file.Path)
+		require.Len(t, file.Lines, lengths[2*i])
+	}
+	require.Equal(t, len(lengths)/2, as[api.ExportDone](c, reply{body: lines[len(lines)-1]}).Files)
 }

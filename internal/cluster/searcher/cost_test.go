@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -46,7 +47,7 @@ func (b *barren) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Pat
 // unusedOutput is for an export that finds nothing.
 type unusedOutput struct{ ExportOutput }
 
-func (unusedOutput) CheckEachPiece(func() error) {}
+func (unusedOutput) DropLost(func(*roaring.Bitmap) (*roaring.Bitmap, error)) {}
 
 func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
 	// One caller has 62.5 cores for 2,000 shards, so an hour allows each shard 112 s.

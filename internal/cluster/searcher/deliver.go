@@ -36,13 +36,13 @@ type Output interface {
 	AddLine(*api.Line)
 	// Flush sends what it holds. It returns the first error of any write.
 	Flush() error
-	// CheckEachPiece takes a check that must pass before each write but the first. Its error counts as that write's.
-	CheckEachPiece(check func() error)
 }
 
 // PageOutput takes a page's results. Each has its locations, then its lines.
 type PageOutput interface {
 	Output
+	// CheckEachPiece takes a check that must pass before each write but the first. Its error counts as that write's.
+	CheckEachPiece(check func() error)
 	// BeginResult and EndResult take the fields that aren't lists.
 	BeginResult(*api.Result)
 	AddLocation(*api.Location)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
@@ -49,14 +50,12 @@ type export struct {
 	*job
 	deadline time.Time
 
-	// writing guards out, files, lines, unpaid and unsent. It is held from a line's beginning to its end.
+	// writing guards out, lines, unpaid and state.Found. It is held from a line's beginning to its end.
 	writing sync.Mutex
 	out     ExportOutput
-	files   int
 	lines   []api.Line // scratch space
 	// unpaid is the bytes written since the caller was last charged for writing.
 	unpaid int
-	unsent unsentRepos
 
 	// mu guards gaps.
 	mu sync.Mutex
@@ -67,6 +66,7 @@ type export struct {
 }
 
 // Export gives out every matching location, or those that it reaches by its deadline, and returns the closing line.
+// Only the output knows that line's Files.
 func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.ExportRequest, out ExportOutput) (*api.ExportDone, error) {
 	deadline := time.Now().Add(time.Duration(cmp.Or(req.TimeoutMS, api.MaxExportMS)) * time.Millisecond)
 	state, err := parseExportCursor(req)
@@ -100,7 +100,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	defer unpin()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
-	out.CheckEachPiece(func() error { return j.checkStillReadable(request, &e.unsent.all) })
+	out.DropLost(func(repos *roaring.Bitmap) (*roaring.Bitmap, error) { return j.lostRepos(request, repos) })
 	if req.Cursor == "" {
 		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
 		if err := e.checkAffordable(ctx); err != nil {
@@ -134,23 +134,21 @@ func (e *export) drainAll(ctx context.Context) error {
 		if place.Done {
 			continue
 		}
-		workers.Go(func() error {
+		workers.Go(panics.Catching(func() error {
 			err := e.drain(ctx, runs[i], place)
 			if errors.Is(err, errDeadline) {
 				return nil
 			}
 			return err
-		})
+		}))
 	}
 	return workers.Wait()
 }
 
 // close returns the closing line. If there is more, it keeps the snapshot for the next request.
 func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
-	e.state.Found = e.state.Found || e.files > 0
 	more := slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
 	done = e.closing(reason{api.ReasonBudget, more})
-	done.Files = e.files
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
 		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
@@ -182,15 +180,15 @@ func (e *export) drain(ctx context.Context, shards []uint32, place *wire.ExportP
 	writer, ctx := errgroup.WithContext(ctx)
 	rounds := make(chan *wire.SearchResponse)
 	after := place.After
-	writer.Go(func() error {
+	writer.Go(panics.Catching(func() error {
 		for resp := range rounds {
 			if err := e.writeRound(ctx, resp, place); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
-	err := e.rounds(ctx, shards, after, place, rounds)
+	}))
+	err := panics.Catch(func() error { return e.rounds(ctx, shards, after, place, rounds) })
 	close(rounds)
 	return cmp.Or(writer.Wait(), err)
 }

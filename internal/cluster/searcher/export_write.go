@@ -17,10 +17,11 @@ import (
 type ExportOutput interface {
 	Output
 	// BeginFile and EndFile take all but the lines. EndFile returns the first error of any write.
-	BeginFile(*api.ExportFile)
+	BeginFile(repo uint32, file *api.ExportFile)
 	EndFile(*api.ExportFile) error
-	// Sent returns the bytes that have gone to the caller.
-	Sent() int
+	// DropLost takes a question to ask before each write but the first. The lines of the repositories that it returns aren't sent.
+	// Its error counts as that write's.
+	DropLost(lostAmong func(repos *roaring.Bitmap) (*roaring.Bitmap, error))
 }
 
 // allDetail asks for all of a file's lines. Its locations come a thousand at a time.
@@ -56,31 +57,12 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 	return nil
 }
 
-// describeReadable is describe, after dropping what the caller has lost since the export began. So that ends no export,
-// unless it happens to a repository whose lines are about to be sent.
+// describeReadable is describe, after dropping what the caller has lost since the export began. A deleted repository has no name.
 func (e *export) describeReadable(ctx context.Context, files []*wire.File) (map[uint32]*wire.RepoName, error) {
 	if err := e.dropLost(ctx, files); err != nil {
 		return nil, err
 	}
 	return e.describe(ctx, files)
-}
-
-// unsentRepos has the repositories of the lines that an export's output may still hold.
-type unsentRepos struct {
-	all roaring.Bitmap
-	// last is that of the newest line, and sent what the output had sent when that began.
-	last uint32
-	sent int
-}
-
-// begin is called before each line.
-func (u *unsentRepos) begin(repo uint32, sent int) {
-	if sent > u.sent {
-		u.all.Clear()
-		u.all.Add(u.last)
-	}
-	u.all.Add(repo)
-	u.last, u.sent = repo, sent
 }
 
 // writeHit writes a line for each of a file's locations that no earlier request gave.
@@ -136,11 +118,10 @@ func (e *export) writeLine(ctx context.Context, repo uint32, line *api.ExportFil
 	if err := e.payToWrite(ctx, len(line.Repo)+len(line.Path)+len(piece.Lines)); err != nil {
 		return err
 	}
-	e.unsent.begin(repo, e.out.Sent())
-	e.out.BeginFile(line)
+	e.out.BeginFile(repo, line)
 	whole, err := e.writePieces(ctx, piece)
 	line.MoreLines = !whole
-	e.files++
+	e.state.Found = true
 	e.moved.Store(true)
 	return cmp.Or(err, e.out.EndFile(line))
 }

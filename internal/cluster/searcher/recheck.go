@@ -36,11 +36,16 @@ func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bi
 // anyQuery has the catalog work out the caller's rights, and look up no names.
 const anyQuery = "any"
 
+// ErrLostRepo ends an answer that can't go on without a repository that its caller has lost.
+func ErrLostRepo() error {
+	return api.Errorf(api.CodeUnavailable, "Send the request again.", "you have lost a repository while this answer was being sent")
+}
+
 // checkStillReadable fails unless the caller can still read all of some repositories.
 func (j *job) checkStillReadable(ctx context.Context, repos *roaring.Bitmap) error {
 	lost, err := j.lostRepos(ctx, repos)
 	if err == nil && !lost.IsEmpty() {
-		return api.Errorf(api.CodeUnavailable, "Send the request again.", "you have lost a repository while this answer was being sent")
+		return ErrLostRepo()
 	}
 	return err
 }

@@ -1,0 +1,11 @@
+# A lost repository broke off an export
+
+**Found by** `TestARollingUpgradeAndItsUndoingFailNoRequest`, which failed now and then with "export: no answer". No release had the bug.
+
+**Cause.** [The check before each piece](export-outlasts-a-removal.md) failed the export if its buffer held a line of a repository that had just been deleted or closed. A busy cluster deletes repositories all the time.
+
+**Fix.** The gateway's buffer knows whose lines it holds, and drops those. It also counts the lines for `files`. Only a line whose beginning has gone out, which takes one of over 128 KiB, still ends the export.
+
+**Tests.** `TestAnExportThatLosesARepositoryGoesOnWithoutIt` forces the order. `TestDroppedLinesLeaveTheOthersOfAnExportWhole`.
+
+**Cost.** One copy of the buffer for each loss.
