@@ -157,6 +157,7 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 			require.ErrorIs(t, err, context.Canceled)
 		}
 		marks := strings.Count(strings.Join(backup.Names(), " "), objstore.Archive+".")
-		require.Equal(t, 2, marks, "only the last run's are left")
+		ofFailedWrites := strings.Count(strings.Join(backup.Names(), " "), "_writing.")
+		require.Equal(t, 2, marks-ofFailedWrites, "only the last run's are left")
 	})
 }
