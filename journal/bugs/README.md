@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)
 - [A lost repository broke off an export](a-lost-repository-broke-an-export.md)
 - [A fork without traces was published](a-fork-without-traces-was-published.md)
 - [A former source's refs stayed](a-former-sources-refs-stayed.md)

@@ -8,4 +8,6 @@
 
 **Test.** `TestANameThatAKilledRunLeftInABackupIsNoCopy`, `TestABackupFailsIfItsDestinationGivesOtherBytesBack`.
 
-**Cost.** One more read of each new object, and of the destination's catalog. A run reads all that unfinished runs have left, so a first backup that is always cut short may never end.
+**Cost.** One more read of each new object, and of the destination's catalog.
+
+At first a run read all that unfinished runs had left, so a first backup that was always cut short might never end. Now a run notes what it has checked every 5 seconds, and the next trusts that too (`TestAFirstBackupThatIsAlwaysCutShortEnds`).

@@ -96,7 +96,14 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.From, err = withStandIns(ctx, config.From, id)
+	if err != nil {
+		return nil, err
+	}
 	c := newCopier(config, id)
+	if err := c.progress.load(ctx, &c.vouched); err != nil {
+		return nil, err
+	}
 	if err := c.spoilt.load(ctx); err != nil {
 		return nil, err
 	}
@@ -181,7 +188,11 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
 		return err
 	}
-	if meta.Epoch == earlier.Newest().Last && !c.Verify && c.targetHasCatalog(ctx, earlier) {
+	// The second call, after the mark, is the one that misses no note. This one is for a run that is killed between the two.
+	if _, err := c.storeStandIns(ctx, h); err != nil {
+		return err
+	}
+	if meta.Epoch == earlier.Newest().Last && c.copied.Load() == 0 && !c.Verify && c.targetHasCatalog(ctx, earlier) {
 		return c.trimNotes(ctx, h)
 	}
 	uploaded, err := h.checkpoint(ctx, readingBack{c.To}, parent)
@@ -204,7 +215,11 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := archive.WriteTwice(ctx, c.To, archive.Backup, c.writer(), mark); err != nil {
 		return err
 	}
-	if err := c.prune(ctx, h, earlier, slices.Collect(spare.Parts())); err != nil {
+	standIns, err := c.storeStandIns(ctx, h)
+	if err != nil {
+		return err
+	}
+	if err := c.prune(ctx, h, earlier, slices.AppendSeq(standIns, spare.Parts())); err != nil {
 		return err
 	}
 	return c.trimNotes(ctx, h)
@@ -240,6 +255,9 @@ func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
 
 // trimNotes forgets the bad objects that no later state can need. A restore has no later run, and its cluster would take the notes for its own.
 func (c *copier) trimNotes(ctx context.Context, h *history) error {
+	if err := c.progress.clear(ctx); err != nil {
+		return err
+	}
 	return h.Read(func(v *state.View) error {
 		return c.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Collectable(name) })
 	})

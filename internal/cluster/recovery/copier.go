@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,10 @@ type copier struct {
 
 	// listed is what the target had at its last listing.
 	listed objstore.Inventory
+	// marksAtListing are those that it had just before. reliedOn holds the good copies that the pass since then has found or made,
+	// and unanswered the objects whose write has failed: see overlap.go.
+	marksAtListing       archive.Listing
+	reliedOn, unanswered nameSet
 	// cutShort holds those of them that count as absent all the same. Only lackIn looks for any.
 	cutShort map[string]bool
 	// onlyLists is set by lackIn, which vouches for nothing, and so reads no copy.
@@ -59,6 +64,7 @@ type copier struct {
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
+	progress  *progress
 	// vouched holds what the last complete run needed, and checked what this one has read in the target: see vouched.go.
 	vouched, checked nameSet
 	// lacked holds what the source has lacked for any state so far.
@@ -78,7 +84,8 @@ type copier struct {
 func newCopier(config BackupConfig, cluster string) *copier {
 	return &copier{
 		BackupConfig: config, cluster: cluster, verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
-		lacked: map[string]error{}, salvaged: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{},
+		progress: &progress{target: config.To, cluster: cluster, savedAt: time.Now()},
+		lacked:   map[string]error{}, salvaged: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{},
 	}
 }
 
@@ -100,7 +107,7 @@ func (c *copier) trusts(name string) bool {
 	if c.onlyLists {
 		return true
 	}
-	return !c.verifying && !c.spoilt.has(name) && (c.vouched.has(name) || c.checked.has(name))
+	return !c.spoilt.has(name) && (c.checked.has(name) || c.vouched.has(name) && !c.verifying)
 }
 
 // copyAll makes passes until a fresh listing of the target shows all that h needs. It
@@ -109,6 +116,9 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 	for range maxPasses {
 		before := c.copied.Load()
 		own, err = c.listAndCopy(ctx, h)
+		for errors.Is(err, errListingOutdated) {
+			own, err = c.listAndCopy(ctx, h)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +138,11 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 
 // listAndCopy makes one pass, and leaves in lacking what h needs and neither store has.
 func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
-	c.lacking = map[string]error{}
+	c.lacking, c.reliedOn = map[string]error{}, nameSet{}
+	c.marksAtListing, err = archive.List(ctx, c.To)
+	if err != nil {
+		return nil, err
+	}
 	c.listed, err = objstore.TakeInventory(ctx, c.To)
 	if err != nil {
 		return nil, err
@@ -262,6 +276,14 @@ func (c *copier) note(ctx context.Context, what string, err error) error {
 
 // pass copies what a state needs and the target lacks. It returns the catalog's own newest checkpoint, if that is whole.
 func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
+	own, err = c.copyAllCheckpoints(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	return own, c.copyBundlesAndTrees(ctx, v)
+}
+
+func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
 	// The catalog's own checkpoint only saves storing its files anew each time, so the backup can do without it.
@@ -285,17 +307,49 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 			copies.Go(func() error { return c.note(ctx, what, c.copyCheckpoints(ctx, kept)) })
 		}
 	}
-	pending := pendingRuns(v)
+	err = copies.Wait()
+	return own, err
+}
+
+// objectChecks holds the checks of some objects' bytes, by their names.
+type objectChecks map[string]func([]byte) error
+
+func (c *copier) copyBundlesAndTrees(ctx context.Context, v *state.View) error {
+	pending, batch := pendingRuns(v), objectChecks{}
 	for name := range heldObjects(ctx, v) {
 		if c.targetHas(name) && c.trusts(name) {
+			c.reliedOn.add(name)
 			continue
 		}
 		if check := checkerOf(v, name, pending); check != nil {
-			copies.Go(func() error { return c.note(ctx, name, c.copyObject(ctx, name, check)) })
+			batch[name] = check
+		}
+		if len(batch) == namesInANote {
+			if err := c.copyBatch(ctx, batch); err != nil {
+				return err
+			}
+			clear(batch)
 		}
 	}
-	err = copies.Wait()
-	return own, err
+	return cmp.Or(c.copyBatch(ctx, batch), ctx.Err())
+}
+
+func (c *copier) copyBatch(ctx context.Context, batch objectChecks) error {
+	names := slices.Sorted(maps.Keys(batch))
+	return c.announcing(ctx, names, func() error {
+		copies, ctx := errgroup.WithContext(ctx)
+		copies.SetLimit(parallelCopies)
+		for _, name := range names {
+			copies.Go(func() error {
+				if err := c.copyObject(ctx, name, batch[name]); err != nil {
+					return c.note(ctx, name, err)
+				}
+				c.reliedOn.add(name)
+				return c.progress.saveIfDue(ctx)
+			})
+		}
+		return copies.Wait()
+	})
 }
 
 // heldObjects yields all that a state holds, until ctx ends.
@@ -444,6 +498,7 @@ func (c *copier) noteSpoilt(name string, outcome error) bool {
 	if outcome == nil {
 		c.spoilt.remove(name)
 		c.checked.add(name)
+		c.progress.add(name)
 	}
 	if !unusable(outcome) && !errors.Is(outcome, objstore.ErrUnread) {
 		return false
@@ -458,6 +513,7 @@ func (c *copier) noteCopied(name string, objects int, bytes int64) {
 	c.copied.Add(int64(objects))
 	c.copiedBytes.Add(bytes)
 	c.checked.add(name)
+	c.progress.add(name)
 	if c.spoilt.remove(name) && c.targetHas(name) {
 		c.replaced.Add(1)
 	}
@@ -473,7 +529,7 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 
 // putPart stores an object of what is copied. A write that fails may leave a name that is listed and can't be read, so the next run must check it.
 func (c *copier) putPart(ctx context.Context, what, name string, data []byte) error {
-	if c.vouched.has(what) {
+	if c.vouched.has(what) || c.checked.has(what) {
 		if err := c.spoilt.noteAhead(ctx, what); err != nil {
 			return err
 		}
@@ -481,88 +537,7 @@ func (c *copier) putPart(ctx context.Context, what, name string, data []byte) er
 	err := readingBack{c.To}.PutAs(ctx, name, data)
 	if err != nil {
 		c.spoilt.add(what)
+		c.unanswered.add(name)
 	}
 	return err
-}
-
-// checkpointDamage says that none of a folder's checkpoints is whole, or that a backup's bad file of one can't be replaced.
-type checkpointDamage struct {
-	cause error
-	// files holds the ids of those that the newest lacks.
-	files []string
-}
-
-func (d *checkpointDamage) Error() string { return d.cause.Error() }
-
-func (d *checkpointDamage) Unwrap() error { return d.cause }
-
-// badFiles returns the files that an error of copyCheckpoints blames, and none for any other error.
-func badFiles(err error) []string {
-	damage, ok := errors.AsType[*checkpointDamage](err)
-	if !ok {
-		return nil
-	}
-	return damage.files
-}
-
-// copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough,
-// unless a backup is left with a bad file: the cluster must hear of that before its next checkpoints share it.
-func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
-	outcomes := map[string]error{}
-	var damage error
-	whole, leavesBadFile := false, false
-	for _, one := range kept {
-		var failures error
-		for _, file := range one.Files {
-			err, tried := outcomes[file.ID()]
-			if !tried {
-				err = c.copyFile(ctx, file)
-				outcomes[file.ID()] = err
-			}
-			if err != nil && !c.isObjectsFault(ctx, err) {
-				return err
-			}
-			failures = errors.Join(failures, err)
-			leavesBadFile = leavesBadFile || err != nil && c.spoilt.has(file.ID())
-		}
-		whole = whole || failures == nil
-		damage = errors.Join(damage, failures)
-	}
-	if whole && (c.Restore || !leavesBadFile) {
-		return nil
-	}
-	var files []string
-	for _, file := range kept[0].Files {
-		if outcomes[file.ID()] != nil {
-			files = append(files, file.ID())
-		}
-	}
-	return &checkpointDamage{cause: damage, files: files}
-}
-
-// copyFile relies on EachPart: a file whose last part is in the target was checked whole.
-func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {
-	if c.targetHasAll(file) {
-		if c.trusts(file.ID()) {
-			return nil
-		}
-		if err := checkFile(ctx, c.To, file); !c.noteSpoilt(file.ID(), err) {
-			return err
-		}
-	}
-	// A part is unchecked as it is copied, and must not replace one that is good.
-	if slices.ContainsFunc(file.Parts, c.targetHas) {
-		if err := checkFile(ctx, c.From, file); err != nil {
-			return err
-		}
-	}
-	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.putPart(ctx, file.ID(), file.Parts[i], part) })
-	if err == nil {
-		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
-	}
-	return err
-}
-
-func (c *copier) targetHasAll(file *wire.CheckpointFile) bool {
-	return !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) })
 }

@@ -24,7 +24,7 @@ func (c *copier) forgive(ctx context.Context, v *state.View) error {
 		if !c.targetHas(name) || c.spoilt.has(name) {
 			data, err := c.remains(ctx, name)
 			if err == nil && data != nil {
-				err = c.put(ctx, name, data)
+				err = c.announcing(ctx, []string{name}, func() error { return c.put(ctx, name, data) })
 			}
 			if err != nil {
 				return err

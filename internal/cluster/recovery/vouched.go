@@ -15,7 +15,7 @@ import (
 )
 
 // A name in the target is no proof of a copy: a write that fails may leave one, and its run may be killed before it can say so.
-// So a run counts an object as copied only if it has read it there, or if the last complete run vouched for it. A run
+// So a run counts an object as copied only if it or an unfinished run has read it there, or if the last complete run vouched for it. A run
 // vouches for what its state needs, except for what it notes as spoilt.
 
 // nameSet keeps hashes, since there may be 100 million names. The zero value is empty, and it is safe for concurrent use.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -23,37 +22,18 @@ func suspectsLabel(cluster string) string { return cluster + "_suspects" }
 
 // WriteSuspects asks a cluster to check some of its store.
 func WriteSuspects(ctx context.Context, store objstore.Store, cluster string, suspects Suspects) error {
-	data, err := json.Marshal(suspects)
-	if err != nil {
-		return err
-	}
-	_, err = store.Put(ctx, objstore.Archive, suspectsLabel(cluster), 0, data)
+	_, err := writeNote(ctx, store, suspectsLabel(cluster), suspects)
 	return err
 }
 
 // ListSuspects returns the names of a cluster's notes.
 func ListSuspects(ctx context.Context, store objstore.Store, cluster string) (names []string, _ error) {
-	err := store.ListArchive(ctx, func(name string) error {
-		_, label, _, ok := objstore.ParseName(name)
-		if ok && label == suspectsLabel(cluster) {
-			names = append(names, name)
-		}
-		return nil
-	})
-	return names, err
+	return listNotes(ctx, store, suspectsLabel(cluster))
 }
 
 // ReadSuspects takes a note that is itself damaged for an empty one. Whoever left it finds the damage again.
 func ReadSuspects(ctx context.Context, store objstore.Store, name string) (Suspects, error) {
-	data, err := store.Get(ctx, name, 0, -1)
-	if err != nil && !objstore.IsDamage(err) {
-		return Suspects{}, err
-	}
-	var suspects Suspects
-	if json.Unmarshal(data, &suspects) != nil {
-		return Suspects{}, nil //nolint:nilerr // See above.
-	}
-	return suspects, nil
+	return readNote[Suspects](ctx, store, name)
 }
 
 // TakeSuspects passes each of a cluster's notes to check, and deletes those that it has dealt with. It goes on past the others.

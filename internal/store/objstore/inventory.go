@@ -50,3 +50,6 @@ func (i Inventory) Has(name string) bool {
 	_, found := slices.BinarySearchFunc(i.sorted, hashName(name), nameHash.compare)
 	return found
 }
+
+// IsOfFolder reports whether the store is a folder.
+func (i Inventory) IsOfFolder() bool { return i.folder != nil }

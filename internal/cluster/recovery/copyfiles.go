@@ -1,0 +1,104 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkpointDamage says that none of a folder's checkpoints is whole, or that a backup's bad file of one can't be replaced.
+type checkpointDamage struct {
+	cause error
+	// files holds the ids of those that the newest lacks.
+	files []string
+}
+
+func (d *checkpointDamage) Error() string { return d.cause.Error() }
+
+func (d *checkpointDamage) Unwrap() error { return d.cause }
+
+// badFiles returns the files that an error of copyCheckpoints blames, and none for any other error.
+func badFiles(err error) []string {
+	damage, ok := errors.AsType[*checkpointDamage](err)
+	if !ok {
+		return nil
+	}
+	return damage.files
+}
+
+// copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough,
+// unless a backup is left with a bad file: the cluster must hear of that before its next checkpoints share it.
+func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
+	outcomes := map[string]error{}
+	var damage error
+	whole, leavesBadFile := false, false
+	for _, one := range kept {
+		var failures error
+		for _, file := range one.Files {
+			err, tried := outcomes[file.ID()]
+			if !tried {
+				err = c.copyFile(ctx, file)
+				outcomes[file.ID()] = err
+			}
+			if err != nil && !c.isObjectsFault(ctx, err) {
+				return err
+			}
+			failures = errors.Join(failures, err)
+			leavesBadFile = leavesBadFile || err != nil && c.spoilt.has(file.ID())
+		}
+		whole = whole || failures == nil
+		damage = errors.Join(damage, failures)
+	}
+	if whole && (c.Restore || !leavesBadFile) {
+		return nil
+	}
+	var files []string
+	for _, file := range kept[0].Files {
+		if outcomes[file.ID()] != nil {
+			files = append(files, file.ID())
+		}
+	}
+	return &checkpointDamage{cause: damage, files: files}
+}
+
+func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {
+	if err := c.copyParts(ctx, file); err != nil {
+		return err
+	}
+	for _, part := range file.Parts {
+		c.reliedOn.add(part)
+	}
+	return c.progress.saveIfDue(ctx)
+}
+
+// copyParts relies on EachPart: a file whose last part is in the target was checked whole.
+func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error {
+	if c.targetHasAll(file) {
+		if c.trusts(file.ID()) {
+			return nil
+		}
+		if err := checkFile(ctx, c.To, file); !c.noteSpoilt(file.ID(), err) {
+			return err
+		}
+	}
+	// A part is unchecked as it is copied, and must not replace one that is good.
+	if slices.ContainsFunc(file.Parts, c.targetHas) {
+		if err := checkFile(ctx, c.From, file); err != nil {
+			return err
+		}
+	}
+	err := c.announcing(ctx, file.Parts, func() error {
+		return checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.putPart(ctx, file.ID(), file.Parts[i], part) })
+	})
+	if err == nil {
+		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
+	}
+	return err
+}
+
+func (c *copier) targetHasAll(file *wire.CheckpointFile) bool {
+	return !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) })
+}
