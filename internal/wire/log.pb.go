@@ -2817,8 +2817,10 @@ type Accept struct {
 	// In format 4 only: its bundles have the content of every file that it adds. Nothing acts on it.
 	SelfContained bool `protobuf:"varint,140,opt,name=self_contained,json=selfContained,proto3" json:"self_contained,omitempty"`
 	// If name is the long name of a ref: its parent as read before the body, and the Repo.version of repo.
-	Parent        uint32 `protobuf:"varint,50,opt,name=parent,proto3" json:"parent,omitempty"`
-	RefVersion    uint64 `protobuf:"varint,51,opt,name=ref_version,json=refVersion,proto3" json:"ref_version,omitempty"`
+	Parent     uint32 `protobuf:"varint,50,opt,name=parent,proto3" json:"parent,omitempty"`
+	RefVersion uint64 `protobuf:"varint,51,opt,name=ref_version,json=refVersion,proto3" json:"ref_version,omitempty"`
+	// From format 6.
+	Growth        *TableGrowth `protobuf:"bytes,560,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2991,6 +2993,13 @@ func (x *Accept) GetRefVersion() uint64 {
 		return x.RefVersion
 	}
 	return 0
+}
+
+func (x *Accept) GetGrowth() *TableGrowth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
 }
 
 // Commit is a repository's state after one push.
@@ -5273,7 +5282,9 @@ type PushRow struct {
 	// As in Accept.
 	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The runs that its tree shares with the commit before have one hold for both.
-	SharesHolds   bool `protobuf:"varint,21,opt,name=shares_holds,json=sharesHolds,proto3" json:"shares_holds,omitempty"`
+	SharesHolds bool `protobuf:"varint,21,opt,name=shares_holds,json=sharesHolds,proto3" json:"shares_holds,omitempty"`
+	// As in Accept.
+	Growth        *TableGrowth `protobuf:"bytes,560,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5369,6 +5380,13 @@ func (x *PushRow) GetSharesHolds() bool {
 		return x.SharesHolds
 	}
 	return false
+}
+
+func (x *PushRow) GetGrowth() *TableGrowth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
 }
 
 // Meta is the catalog's row for its own position and counters.
@@ -6701,7 +6719,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xdf\x04\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x8b\x05\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -6726,7 +6744,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eself_contained\x18\x8c\x01 \x01(\bR\rselfContained\x12\x16\n" +
 	"\x06parent\x182 \x01(\rR\x06parent\x12\x1f\n" +
 	"\vref_version\x183 \x01(\x04R\n" +
-	"refVersion\"\xd2\x01\n" +
+	"refVersion\x12*\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xd2\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -6925,7 +6944,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"to_damaged\x18\a \x01(\bR\ttoDamaged\x12\x16\n" +
 	"\x06refill\x18\b \x01(\bR\x06refill\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\bR\breplaces\"\xc8\x02\n" +
+	"\breplaces\x18\t \x01(\bR\breplaces\"\xf4\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
@@ -6938,7 +6957,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xd0\v\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xd0\v\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7182,34 +7202,36 @@ var file_log_proto_depIdxs = []int32{
 	30, // 45: spur.Accept.bundles:type_name -> spur.BundleRef
 	16, // 46: spur.Accept.origin:type_name -> spur.Origin
 	15, // 47: spur.Accept.settings:type_name -> spur.SetRepo
-	29, // 48: spur.Commit.tree:type_name -> spur.Run
-	29, // 49: spur.MoveTree.tree:type_name -> spur.Run
-	33, // 50: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	32, // 51: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	33, // 52: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	32, // 53: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	67, // 54: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	48, // 55: spur.Placement.stand_ins:type_name -> spur.StandIn
-	28, // 56: spur.Repo.acknowledged:type_name -> spur.Commit
-	28, // 57: spur.Repo.indexed:type_name -> spur.Commit
-	16, // 58: spur.Repo.origin:type_name -> spur.Origin
-	30, // 59: spur.Push.bundles:type_name -> spur.BundleRef
-	55, // 60: spur.PushRow.push:type_name -> spur.Push
-	28, // 61: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 62: spur.Meta.cluster:type_name -> spur.Cluster
-	73, // 63: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 64: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 65: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	61, // 66: spur.Update.lists:type_name -> spur.ListOwner
-	60, // 67: spur.Update.access:type_name -> spur.AccessChange
-	55, // 68: spur.Update.accepted:type_name -> spur.Push
-	63, // 69: spur.Slice.ops:type_name -> spur.Op
-	64, // 70: spur.Slice.blobs:type_name -> spur.Blob
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	10, // 48: spur.Accept.growth:type_name -> spur.TableGrowth
+	29, // 49: spur.Commit.tree:type_name -> spur.Run
+	29, // 50: spur.MoveTree.tree:type_name -> spur.Run
+	33, // 51: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	32, // 52: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	33, // 53: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	32, // 54: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	67, // 55: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	48, // 56: spur.Placement.stand_ins:type_name -> spur.StandIn
+	28, // 57: spur.Repo.acknowledged:type_name -> spur.Commit
+	28, // 58: spur.Repo.indexed:type_name -> spur.Commit
+	16, // 59: spur.Repo.origin:type_name -> spur.Origin
+	30, // 60: spur.Push.bundles:type_name -> spur.BundleRef
+	55, // 61: spur.PushRow.push:type_name -> spur.Push
+	28, // 62: spur.PushRow.commit:type_name -> spur.Commit
+	10, // 63: spur.PushRow.growth:type_name -> spur.TableGrowth
+	6,  // 64: spur.Meta.cluster:type_name -> spur.Cluster
+	73, // 65: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 66: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 67: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	61, // 68: spur.Update.lists:type_name -> spur.ListOwner
+	60, // 69: spur.Update.access:type_name -> spur.AccessChange
+	55, // 70: spur.Update.accepted:type_name -> spur.Push
+	63, // 71: spur.Slice.ops:type_name -> spur.Op
+	64, // 72: spur.Slice.blobs:type_name -> spur.Blob
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -112,6 +112,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Up to d26cf91
 
+- [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
@@ -119,6 +120,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
 - [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
 - [One search of a large file took half a gigabyte of a shard process](one-search-took-half-a-gigabyte.md)
+- [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
+- [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)
 - [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
 - [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)
 - [-o printed what was no match](only-matching-prints-no-match.md)

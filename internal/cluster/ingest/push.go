@@ -160,7 +160,7 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
-	accept.Occupied = p.fewerShards()
+	accept.Occupied, accept.Growth = p.fewerShards(), &p.growth.bound
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}

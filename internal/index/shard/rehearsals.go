@@ -15,7 +15,7 @@ const (
 	// A push of so many events would take about 30 ms to publish.
 	rehearsedPush = 4 * largeStep
 	// Each rehearsal repeats the work of every large step or merge that comes before its own.
-	// So refilings take turns, and pushes beyond maxRehearsedPushes go without.
+	// So refilings take turns, as do one repository's pushes, and only so many pushes are worked on at once.
 	maxRehearsedPushes = 4
 )
 
@@ -53,18 +53,37 @@ func (s *Shard) sumUpRehearsals() {
 	s.unrehearsed = sum
 }
 
-// nextRehearsal returns one that may begin, or nil. A push's waits for the refiling of its repository, which its publication will follow.
+// nextRehearsal returns one that may begin, or nil.
 func (s *Shard) nextRehearsal() *rehearsal {
 	for i, r := range s.rehearsals {
 		waits := slices.ContainsFunc(s.rehearsals[:i], (*rehearsal).isRefiling)
 		if r.push != nil {
-			waits = slices.ContainsFunc(s.rehearsals, func(other *rehearsal) bool { return other.isRefiling() && other.refiles(r.push.repo) })
+			waits = s.waitsToRehearse(r.push)
 		}
 		if !waits && !r.hasBegun() {
 			return r
 		}
 	}
 	return nil
+}
+
+// waitsToRehearse reports whether a push's publication will follow another rehearsed step of its repository, or enough pushes are being worked on.
+// Those that are ready don't count, since they may wait long for other shards.
+func (s *Shard) waitsToRehearse(p *stagedPush) bool {
+	atWork := 0
+	for _, other := range s.rehearsals {
+		switch {
+		case other.isRefiling():
+			if other.refiles(p.repo) {
+				return true
+			}
+		case other.push.repo == p.repo && other.push.seq < p.seq:
+			return true
+		case other.hasBegun() && !other.isReady():
+			atWork++
+		}
+	}
+	return atWork >= maxRehearsedPushes
 }
 
 // FinishStaging follows a push's last call of Stage. It lists a rehearsal if publishing the push would be a large step.
@@ -87,10 +106,8 @@ func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
 	if events < leastEvents {
 		return
 	}
-	if len(slices.DeleteFunc(slices.Clone(s.rehearsals), (*rehearsal).isRefiling)) < maxRehearsedPushes {
-		s.rehearsals = append(s.rehearsals, &rehearsal{plan: wanted})
-		s.sumUpRehearsals()
-	}
+	s.rehearsals = append(s.rehearsals, &rehearsal{plan: wanted})
+	s.sumUpRehearsals()
 }
 
 // planRehearsals brings the list up to a step that has been applied, and has given some repositories new files.

@@ -146,6 +146,25 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 }
 
 // A file that is removed in between may be a secret that had to go before the repository was made public.
+func TestEveryLargePushOfAQueueIsRehearsedInItsTurn(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	var queue []*testPush
+	for i := range 2 * maxRehearsedPushes {
+		p := w.newPush(1, numbered(10, fmt.Sprint("version", i)))
+		w.stage(p, p.ops)
+		s.finishStaging(p.Push, 0)
+		queue = append(queue, p)
+	}
+	for _, p := range queue {
+		require.Contains(t, s.Unrehearsed().Pushes, p.Seq)
+		w.rehearse()
+		require.NotContains(t, s.Unrehearsed().Pushes, p.Seq)
+		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	}
+	w.checkPathsAndText(w.epoch())
+}
+
 func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 	t.Parallel()
 	for name, words := range map[string][2]access.Word{

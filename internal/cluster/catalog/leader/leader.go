@@ -52,6 +52,7 @@ type Leader struct {
 	pins                    map[pin]time.Time
 	unlogged                []uint64            // the snapshots that exports have pinned since the last entry
 	waits                   map[uint64]pushWait // by push
+	steps                   steps
 	lastPlan                time.Time
 	// lastOutage is when over half of the machines were last seen to be down.
 	lastOutage time.Time
@@ -109,7 +110,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.waits = map[pin]time.Time{}, nil
-	l.unlogged = nil
+	l.unlogged, l.steps = nil, steps{}
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {
 		l.pins[pin{snapshot: snapshot, linger: true}] = renewed

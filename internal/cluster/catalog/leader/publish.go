@@ -28,6 +28,7 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 	}
 	waits := make(map[uint64]pushWait, len(s.waits))
 	rest := &unpublished{pending: pending}
+	s.steps.review(s.meta.Visible, pending)
 	for repo, queue := range pending {
 		if s.refilings[repo] != nil {
 			continue
@@ -35,9 +36,10 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 		for _, push := range queue {
 			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
 			waits[push.Push.Seq] = wait
-			if !isOver {
+			if !isOver || !s.steps.hasRoomFor(push) {
 				break
 			}
+			s.steps.add(push, s.meta.Epoch+1)
 			rest.publish(push.Push.Seq)
 		}
 	}
@@ -123,10 +125,16 @@ func (s *survey) progress(push *state.Pending, sliced uint32) staging {
 		if progress == twinUnderWay && s.awaitsOnlyReturns(shard, push) {
 			progress = twinHindered
 		}
+		// A new leader must not take the first twin that it hears for the only one.
+		if !isLight(push) && slices.ContainsFunc(s.roster.placed.At(shard), (*node).isUnheard) {
+			progress = min(progress, twinUnderWay)
+		}
 		least = min(least, progress)
 	}
 	return least
 }
+
+func (n *node) isUnheard() bool { return n.standing == unheard }
 
 // progressAside is progressOn for a shard in a split that searches don't ask. It gets the short grace of a twin that is
 // hindered, which usually lets it keep up. If it can't, as on cores that are full, it is the split that waits.
@@ -221,9 +229,40 @@ func (s *survey) visible() uint64 {
 		}
 	}
 	visible := max(everyReplica, min(everyShard, s.markBefore(s.now, twinGrace).head))
+	for number := range s.synced.All() {
+		if serving.Has(number) && visible > s.meta.Visible {
+			visible = min(visible, s.survivable(number))
+		}
+	}
 	// The log reaches shards through gateways too, so only the time in which those were heard counts against a shard.
 	if s.deafFor(s.now) > 0 || s.listened() < applyGrace {
 		return visible
 	}
 	return max(visible, s.markBefore(s.now, applyGrace).head)
+}
+
+// survivable returns the newest epoch that leaves behind no replica that may be serving a shard, unless
+// for a twin that was still heard a whole twinGrace after that epoch was written.
+//
+// When a zone is lost, its replica's last report may be an entry ahead of the survivor's, whose gateway was in that zone
+// too. Both are then silent for a while, and making that entry visible would stop the only one that can answer.
+func (s *survey) survivable(shard uint32) uint64 {
+	reachedByAll, vouchedFor := s.meta.Epoch, uint64(0)
+	nodes := s.roster.placed.At(shard)
+	for _, n := range nodes {
+		replica := n.replicas[shard]
+		switch {
+		case n.isUnheard():
+			reachedByAll = min(reachedByAll, s.meta.Visible)
+		case s.replicaStanding(n.standing, replica) != absent && replica.Applied >= s.meta.Visible:
+			reachedByAll = min(reachedByAll, replica.Applied)
+		}
+	}
+	for _, n := range nodes {
+		applied := n.replicas[shard].GetApplied()
+		if applied > reachedByAll {
+			vouchedFor = max(vouchedFor, min(applied, s.markBefore(n.heard, twinGrace).head))
+		}
+	}
+	return max(reachedByAll, vouchedFor)
 }

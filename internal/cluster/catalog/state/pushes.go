@@ -230,6 +230,9 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	push.Refill, push.Replaces = c.Commit.RefillOf != 0, c.Replaces && t.isRehearsed
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
+	if t.HasFormat(6) {
+		row.Growth = c.Growth
+	}
 	return row, nil
 }
 

@@ -1,0 +1,88 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// surveyOfTwins has one shard, whose two replicas are in sync.
+func surveyOfTwins(t *testing.T) *survey {
+	f := newFarm(t, 1, 2)
+	f.add(1, 1)
+	f.settle(2)
+	s := &survey{Leader: f.leader, now: f.now, meta: f.meta}
+	s.findInSync()
+	return s
+}
+
+func TestPushesThatHaveQueuedArePublishedAFewAtATime(t *testing.T) {
+	s := surveyOfTwins(t)
+	pending := map[uint32][]*state.Pending{}
+	add := func(repo uint32, seq, weight uint64) {
+		row := &wire.PushRow{Push: &wire.Push{Seq: seq, Repo: repo}, Growth: &wire.TableGrowth{PerShard: weight}}
+		pending[repo] = append(pending[repo], &state.Pending{PushRow: row, Shards: []uint32{0}, Since: s.now})
+	}
+	for seq := range uint64(300) {
+		add(1, 1+seq, 5<<20)
+	}
+	require.Equal(t, []uint64{1, 2}, s.publishable(pending))
+	require.Equal(t, []uint64{1, 2}, s.publishable(pending), "after an entry that wasn't written")
+	pending[1] = pending[1][2:]
+	s.meta.Epoch++
+
+	add(2, 301, 1000)
+	require.Equal(t, []uint64{301}, s.publishable(pending), "only a light push goes before the shard has applied the step")
+	delete(pending, 2)
+
+	s.meta.Visible = s.meta.Epoch
+	require.Equal(t, []uint64{3, 4}, s.publishable(pending))
+}
+
+func TestAReplicaIsLeftBehindOnlyForATwinThatIsStillHeard(t *testing.T) {
+	s := surveyOfTwins(t)
+	ahead, survivor := s.roster.placed.At(0)[0], s.roster.placed.At(0)[1]
+	s.meta.Epoch, s.meta.Visible = 11, 10
+	ahead.replicas[0].Applied, survivor.replicas[0].Applied = 11, 10
+	written := s.now
+	s.marks = []mark{{at: written, head: 11}}
+	ahead.heard = written.Add(200 * time.Millisecond)
+	for silence := 200 * time.Millisecond; silence < 2*time.Second; silence += 50 * time.Millisecond {
+		s.now = written.Add(silence)
+		s.findInSync()
+		require.EqualValues(t, 10, s.visible(), silence)
+	}
+	ahead.heard = s.now
+	s.findInSync()
+	require.EqualValues(t, 11, s.visible())
+}
+
+func TestANewLeaderLeavesNoUnheardReplicaBehindAtOnce(t *testing.T) {
+	s := surveyOfTwins(t)
+	first, second := s.roster.placed.At(0)[0], s.roster.placed.At(0)[1]
+	s.meta.Epoch, s.meta.Visible = 11, 10
+	s.marks = []mark{{at: s.now, head: 11}}
+	s.since, s.listeningSince, s.lastFed = s.now, s.now, s.now
+	first.replicas[0].Applied, first.heard = 11, s.now
+	second.replicas, second.heard = nil, time.Time{}
+	s.findInSync()
+	require.EqualValues(t, 10, s.visible())
+}
+
+func TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush(t *testing.T) {
+	s := surveyOfTwins(t)
+	row := &wire.PushRow{Push: &wire.Push{Seq: 1, Bytes: 100 << 20}}
+	pending := map[uint32][]*state.Pending{1: {{PushRow: row, Shards: []uint32{0}, Since: s.now}}}
+	slower := s.roster.placed.At(0)[1]
+	s.since, s.listeningSince, s.lastFed, slower.heard = s.now, s.now, s.now, time.Time{}
+	s.findInSync()
+	require.Empty(t, s.publishable(pending))
+
+	slower.heard = s.now
+	s.findInSync()
+	require.Len(t, s.publishable(pending), 1)
+}
