@@ -351,6 +351,13 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstPageEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.RepoIds) > 0 {
 		for k := range m.RepoIds {
 			v := m.RepoIds[k]
@@ -5009,6 +5016,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.FirstPageEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7738,6 +7748,25 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RepoIds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageEpoch", wireType)
+			}
+			m.FirstPageEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstPageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -170,3 +170,6 @@ func (u *unpacker) texts() (list []string) {
 	}
 	return list
 }
+
+// Parts returns a file's first piece, and those of its later parts.
+func (f *File) Parts() []*File { return append([]*File{f}, f.LaterParts...) }

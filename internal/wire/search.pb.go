@@ -86,9 +86,16 @@ type View struct {
 	AccessEpoch uint64 `protobuf:"varint,3,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
 	// The caller at A.
 	Reader *Caller `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
-	// The same caller at E; absent when A = E. A file ranks by the best of its
-	// matching locations that ranker could read at E, so no change of access moves it between pages.
+	// The same caller at E; absent when A = E.
 	Ranker *Caller `protobuf:"bytes,5,opt,name=ranker,proto3" json:"ranker,omitempty"`
+	// F, which was A for the search's first page; absent when F = E. A file ranks by the best of its matching locations that the
+	// caller could read both at E and at F. So no change of access moves it between pages, and no right that had ended shapes a new query's order.
+	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
+	// The same caller at F; absent when that is the same as reader. It has no lists_hash.
+	FirstPageReader *Caller `protobuf:"bytes,551,opt,name=first_page_reader,json=firstPageReader,proto3" json:"first_page_reader,omitempty"`
+	// A location gets only its own lines: a side of an OR gives them only where it holds, and a File may have parts.
+	// Set from format 6 on, since twins must answer alike, and an earlier gateway would lose the parts.
+	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// Who the work is charged to.
@@ -180,6 +187,27 @@ func (x *View) GetRanker() *Caller {
 		return x.Ranker
 	}
 	return nil
+}
+
+func (x *View) GetFirstPageEpoch() uint64 {
+	if x != nil {
+		return x.FirstPageEpoch
+	}
+	return 0
+}
+
+func (x *View) GetFirstPageReader() *Caller {
+	if x != nil {
+		return x.FirstPageReader
+	}
+	return nil
+}
+
+func (x *View) GetLinesByLocation() bool {
+	if x != nil {
+		return x.LinesByLocation
+	}
+	return false
 }
 
 func (x *View) GetNames() []uint32 {
@@ -1369,7 +1397,9 @@ type Want struct {
 	// Lines that an earlier piece found in the whole text, but had no room to give with their context.
 	Pending *Pending `protobuf:"bytes,12,opt,name=pending,proto3" json:"pending,omitempty"`
 	// For a Lookup: no block that begins after this line is needed. Zero is no limit.
-	LastLine      uint32 `protobuf:"varint,13,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	LastLine uint32 `protobuf:"varint,13,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	// Which part of a ranked File this goes on with, from 0.
+	Part          uint32 `protobuf:"varint,550,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1507,13 @@ func (x *Want) GetPending() *Pending {
 func (x *Want) GetLastLine() uint32 {
 	if x != nil {
 		return x.LastLine
+	}
+	return 0
+}
+
+func (x *Want) GetPart() uint32 {
+	if x != nil {
+		return x.Part
 	}
 	return 0
 }
@@ -1615,7 +1652,9 @@ type File struct {
 	MoreLines bool   `protobuf:"varint,5,opt,name=more_lines,json=moreLines,proto3" json:"more_lines,omitempty"`
 	Lossy     bool   `protobuf:"varint,6,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// If set, this is only a piece of the file, perhaps an empty one, and rest asks for the next.
-	Rest          *Want `protobuf:"bytes,30,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest *Want `protobuf:"bytes,30,opt,name=rest,proto3" json:"rest,omitempty"`
+	// A ranked file whose locations differ in their lines has a part for each set of lines. Its first piece has the first piece of each later part.
+	LaterParts    []*File `protobuf:"bytes,550,rep,name=later_parts,json=laterParts,proto3" json:"later_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1734,13 @@ func (x *File) GetLossy() bool {
 func (x *File) GetRest() *Want {
 	if x != nil {
 		return x.Rest
+	}
+	return nil
+}
+
+func (x *File) GetLaterParts() []*File {
+	if x != nil {
+		return x.LaterParts
 	}
 	return nil
 }
@@ -2582,9 +2628,12 @@ type Cursor struct {
 	// The hash of the log's entry at epoch.
 	Hash uint64 `protobuf:"fixed64,120,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The log's head at the first page.
-	RankedAt      uint64 `protobuf:"varint,121,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RankedAt uint64 `protobuf:"varint,121,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
+	// The View's F, and a gateway's word that this query had it.
+	FirstPageEpoch     uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
+	FirstPageSignature []byte `protobuf:"bytes,551,opt,name=first_page_signature,json=firstPageSignature,proto3" json:"first_page_signature,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -2678,6 +2727,20 @@ func (x *Cursor) GetRankedAt() uint64 {
 		return x.RankedAt
 	}
 	return 0
+}
+
+func (x *Cursor) GetFirstPageEpoch() uint64 {
+	if x != nil {
+		return x.FirstPageEpoch
+	}
+	return 0
+}
+
+func (x *Cursor) GetFirstPageSignature() []byte {
+	if x != nil {
+		return x.FirstPageSignature
+	}
+	return nil
 }
 
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
@@ -2855,13 +2918,16 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xb6\x04\n" +
+	"\fsearch.proto\x12\x04spur\"\xc9\x05\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x03 \x01(\x04R\vaccessEpoch\x12$\n" +
 	"\x06reader\x18\x04 \x01(\v2\f.spur.CallerR\x06reader\x12$\n" +
-	"\x06ranker\x18\x05 \x01(\v2\f.spur.CallerR\x06ranker\x12\x14\n" +
+	"\x06ranker\x18\x05 \x01(\v2\f.spur.CallerR\x06ranker\x12)\n" +
+	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x129\n" +
+	"\x11first_page_reader\x18\xa7\x04 \x01(\v2\f.spur.CallerR\x0ffirstPageReader\x12+\n" +
+	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\rR\x05names\x12\x12\n" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
@@ -2980,7 +3046,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12$\n" +
 	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xfb\x02\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\x90\x03\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
@@ -2995,7 +3061,8 @@ const file_search_proto_rawDesc = "" +
 	" \x03(\rR\amatches\x12\x16\n" +
 	"\x06offset\x18\v \x01(\rR\x06offset\x12'\n" +
 	"\apending\x18\f \x01(\v2\r.spur.PendingR\apending\x12\x1b\n" +
-	"\tlast_line\x18\r \x01(\rR\blastLineJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\tlast_line\x18\r \x01(\rR\blastLine\x12\x13\n" +
+	"\x04part\x18\xa6\x04 \x01(\rR\x04partJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"\"3\n" +
 	"\aPending\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x12\n" +
@@ -3006,7 +3073,7 @@ const file_search_proto_rawDesc = "" +
 	".spur.FileR\x05files\x12\x1e\n" +
 	"\x04work\x18\x0e \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\"\n" +
-	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xda\x01\n" +
+	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\x88\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
@@ -3016,7 +3083,10 @@ const file_search_proto_rawDesc = "" +
 	"more_lines\x18\x05 \x01(\bR\tmoreLines\x12\x14\n" +
 	"\x05lossy\x18\x06 \x01(\bR\x05lossy\x12\x1e\n" +
 	"\x04rest\x18\x1e \x01(\v2\n" +
-	".spur.WantR\x04rest\"n\n" +
+	".spur.WantR\x04rest\x12,\n" +
+	"\vlater_parts\x18\xa6\x04 \x03(\v2\n" +
+	".spur.FileR\n" +
+	"laterParts\"n\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
@@ -3101,7 +3171,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xf6\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xd4\x02\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3112,7 +3182,9 @@ const file_search_proto_rawDesc = "" +
 	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
 	"\aclasses\x18Z \x01(\rR\aclasses\x12\x12\n" +
 	"\x04hash\x18x \x01(\x06R\x04hash\x12\x1b\n" +
-	"\tranked_at\x18y \x01(\x04R\brankedAt\"\xe3\x01\n" +
+	"\tranked_at\x18y \x01(\x04R\brankedAt\x12)\n" +
+	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x121\n" +
+	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\"\xe3\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
@@ -3191,57 +3263,59 @@ var file_search_proto_goTypes = []any{
 var file_search_proto_depIdxs = []int32{
 	7,  // 0: spur.View.reader:type_name -> spur.Caller
 	7,  // 1: spur.View.ranker:type_name -> spur.Caller
-	6,  // 2: spur.View.damaged:type_name -> spur.RepoSet
-	4,  // 3: spur.View.opening:type_name -> spur.OpeningRepo
-	5,  // 4: spur.View.filed:type_name -> spur.FiledRepo
-	2,  // 5: spur.View.refs:type_name -> spur.RefScope
-	3,  // 6: spur.RefScope.terms:type_name -> spur.RefTerm
-	1,  // 7: spur.SearchRequest.view:type_name -> spur.View
-	14, // 8: spur.SearchRequest.detail:type_name -> spur.Detail
-	34, // 9: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	10, // 10: spur.Scans.list:type_name -> spur.SearchResponse
-	13, // 11: spur.Scans.load:type_name -> spur.Load
-	11, // 12: spur.SearchResponse.hits:type_name -> spur.Hit
-	35, // 13: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	12, // 14: spur.SearchResponse.work:type_name -> spur.Work
-	19, // 15: spur.Hit.file:type_name -> spur.File
-	1,  // 16: spur.FetchRequest.view:type_name -> spur.View
-	16, // 17: spur.FetchRequest.wants:type_name -> spur.Want
-	14, // 18: spur.FetchRequest.detail:type_name -> spur.Detail
-	20, // 19: spur.Want.after_location:type_name -> spur.Location
-	17, // 20: spur.Want.pending:type_name -> spur.Pending
-	19, // 21: spur.FetchResponse.files:type_name -> spur.File
-	12, // 22: spur.FetchResponse.work:type_name -> spur.Work
-	20, // 23: spur.File.locations:type_name -> spur.Location
-	16, // 24: spur.File.rest:type_name -> spur.Want
-	1,  // 25: spur.CountRequest.view:type_name -> spur.View
-	0,  // 26: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	23, // 27: spur.CountResponse.counts:type_name -> spur.ShardCount
-	36, // 28: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	12, // 29: spur.CountResponse.work:type_name -> spur.Work
-	24, // 30: spur.ShardCount.groups:type_name -> spur.Group
-	16, // 31: spur.LookupRequest.wants:type_name -> spur.Want
-	27, // 32: spur.LookupResponse.found:type_name -> spur.Found
-	12, // 33: spur.LookupResponse.work:type_name -> spur.Work
-	30, // 34: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	31, // 35: spur.ExportCursor.search:type_name -> spur.Cursor
-	33, // 36: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	16, // 37: spur.ExportPlace.partly:type_name -> spur.Want
-	8,  // 38: spur.Shards.Search:input_type -> spur.SearchRequest
-	15, // 39: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	21, // 40: spur.Shards.Count:input_type -> spur.CountRequest
-	25, // 41: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	28, // 42: spur.Shards.Digest:input_type -> spur.DigestRequest
-	9,  // 43: spur.Shards.Search:output_type -> spur.Scans
-	18, // 44: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	22, // 45: spur.Shards.Count:output_type -> spur.CountResponse
-	26, // 46: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	29, // 47: spur.Shards.Digest:output_type -> spur.DigestResponse
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	7,  // 2: spur.View.first_page_reader:type_name -> spur.Caller
+	6,  // 3: spur.View.damaged:type_name -> spur.RepoSet
+	4,  // 4: spur.View.opening:type_name -> spur.OpeningRepo
+	5,  // 5: spur.View.filed:type_name -> spur.FiledRepo
+	2,  // 6: spur.View.refs:type_name -> spur.RefScope
+	3,  // 7: spur.RefScope.terms:type_name -> spur.RefTerm
+	1,  // 8: spur.SearchRequest.view:type_name -> spur.View
+	14, // 9: spur.SearchRequest.detail:type_name -> spur.Detail
+	34, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	10, // 11: spur.Scans.list:type_name -> spur.SearchResponse
+	13, // 12: spur.Scans.load:type_name -> spur.Load
+	11, // 13: spur.SearchResponse.hits:type_name -> spur.Hit
+	35, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	12, // 15: spur.SearchResponse.work:type_name -> spur.Work
+	19, // 16: spur.Hit.file:type_name -> spur.File
+	1,  // 17: spur.FetchRequest.view:type_name -> spur.View
+	16, // 18: spur.FetchRequest.wants:type_name -> spur.Want
+	14, // 19: spur.FetchRequest.detail:type_name -> spur.Detail
+	20, // 20: spur.Want.after_location:type_name -> spur.Location
+	17, // 21: spur.Want.pending:type_name -> spur.Pending
+	19, // 22: spur.FetchResponse.files:type_name -> spur.File
+	12, // 23: spur.FetchResponse.work:type_name -> spur.Work
+	20, // 24: spur.File.locations:type_name -> spur.Location
+	16, // 25: spur.File.rest:type_name -> spur.Want
+	19, // 26: spur.File.later_parts:type_name -> spur.File
+	1,  // 27: spur.CountRequest.view:type_name -> spur.View
+	0,  // 28: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	23, // 29: spur.CountResponse.counts:type_name -> spur.ShardCount
+	36, // 30: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	12, // 31: spur.CountResponse.work:type_name -> spur.Work
+	24, // 32: spur.ShardCount.groups:type_name -> spur.Group
+	16, // 33: spur.LookupRequest.wants:type_name -> spur.Want
+	27, // 34: spur.LookupResponse.found:type_name -> spur.Found
+	12, // 35: spur.LookupResponse.work:type_name -> spur.Work
+	30, // 36: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	31, // 37: spur.ExportCursor.search:type_name -> spur.Cursor
+	33, // 38: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	16, // 39: spur.ExportPlace.partly:type_name -> spur.Want
+	8,  // 40: spur.Shards.Search:input_type -> spur.SearchRequest
+	15, // 41: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	21, // 42: spur.Shards.Count:input_type -> spur.CountRequest
+	25, // 43: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	28, // 44: spur.Shards.Digest:input_type -> spur.DigestRequest
+	9,  // 45: spur.Shards.Search:output_type -> spur.Scans
+	18, // 46: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	22, // 47: spur.Shards.Count:output_type -> spur.CountResponse
+	26, // 48: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	29, // 49: spur.Shards.Digest:output_type -> spur.DigestResponse
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }

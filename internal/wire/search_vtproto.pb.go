@@ -50,6 +50,37 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinesByLocation {
+		i--
+		if m.LinesByLocation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.FirstPageReader != nil {
+		size, err := m.FirstPageReader.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.FirstPageEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Filed) > 0 {
 		for iNdEx := len(m.Filed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Filed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1255,6 +1286,13 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Part != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Part))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LastLine != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLine))
 		i--
@@ -1509,6 +1547,20 @@ func (m *File) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaterParts) > 0 {
+		for iNdEx := len(m.LaterParts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LaterParts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Rest != nil {
 		size, err := m.Rest.MarshalToSizedBufferVT(dAtA[:i])
@@ -2472,6 +2524,22 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstPageSignature) > 0 {
+		i -= len(m.FirstPageSignature)
+		copy(dAtA[i:], m.FirstPageSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstPageSignature)))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.FirstPageEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.RankedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RankedAt))
 		i--
@@ -2772,6 +2840,16 @@ func (m *View) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstPageEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
+	}
+	if m.FirstPageReader != nil {
+		l = m.FirstPageReader.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LinesByLocation {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3213,6 +3291,9 @@ func (m *Want) SizeVT() (n int) {
 	if m.LastLine != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLine))
 	}
+	if m.Part != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3296,6 +3377,12 @@ func (m *File) SizeVT() (n int) {
 	if m.Rest != nil {
 		l = m.Rest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LaterParts) > 0 {
+		for _, e := range m.LaterParts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3662,6 +3749,13 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.RankedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RankedAt))
+	}
+	if m.FirstPageEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
+	}
+	l = len(m.FirstPageSignature)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4294,6 +4388,81 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageEpoch", wireType)
+			}
+			m.FirstPageEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstPageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 551:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageReader", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FirstPageReader == nil {
+				m.FirstPageReader = &Caller{}
+			}
+			if err := m.FirstPageReader.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 552:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinesByLocation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinesByLocation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7286,6 +7455,25 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
+			}
+			m.Part = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Part |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7854,6 +8042,40 @@ func (m *File) UnmarshalVT(dAtA []byte) error {
 				m.Rest = &Want{}
 			}
 			if err := m.Rest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterParts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterParts = append(m.LaterParts, &File{})
+			if err := m.LaterParts[len(m.LaterParts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10248,6 +10470,59 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageEpoch", wireType)
+			}
+			m.FirstPageEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstPageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 551:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstPageSignature = append(m.FirstPageSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.FirstPageSignature == nil {
+				m.FirstPageSignature = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

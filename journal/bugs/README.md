@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)
+- [A file got the lines of a failing side, or of its twin](lines-of-a-failing-side-and-of-a-twin.md)
+- [The order of results spelt out revoked paths](order-spelt-out-revoked-paths.md)
 - [A lost repository broke off an export](a-lost-repository-broke-an-export.md)
 - [A fork without traces was published](a-fork-without-traces-was-published.md)
 - [A former source's refs stayed](a-former-sources-refs-stayed.md)

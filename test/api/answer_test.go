@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,10 +34,16 @@ func (w *world) agreesWith(want answer, query string, limit int) {
 
 	results := w.walk(contract.Search{Query: query, Limit: limit, MaxLines: longest, MaxLocations: longest})
 	require.NoError(w, want.compare(results), "pages of %d for %s", limit, query)
-	seen := map[string]bool{}
-	for _, result := range results {
-		require.False(w, seen[result.Blob], "%s is two results of %s", result.Blob, query)
-		seen[result.Blob] = true
+	// A blob is several results only for different lines, or for more than a shard compares.
+	const surelyCompared = 16 << 10
+	seen := map[string][]string{}
+	for i, result := range results {
+		lines := fmt.Sprintf("%+v", result.Lines)
+		if earlier := seen[result.Blob]; earlier != nil {
+			require.Equal(w, result.Blob, results[i-1].Blob, "it comes again in %s", query)
+			require.False(w, slices.Contains(earlier, lines) && len(lines) < surelyCompared, "%s is two results of %s", result.Blob, query)
+		}
+		seen[result.Blob] = append(seen[result.Blob], lines)
 	}
 }
 

@@ -74,7 +74,7 @@ func TestGoSourceTreeAgreesWithAFullScan(t *testing.T) {
 			for j, doc := range docs {
 				doc.Repo = indexed.Repo
 				if matcher.Matches(doc) {
-					answers[i][place{indexed.Repo, indexed.Commit, doc.Path}] = match{blobs[j], matcher.Lines(doc.Text)}
+					answers[i][place{indexed.Repo, indexed.Commit, doc.Path}] = match{blobs[j], matcher.At(doc).Lines(doc.Text)}
 				}
 			}
 			return nil

@@ -220,7 +220,7 @@ func (h *history) agree(user string, query oracle.Query) {
 			}
 			doc := oracle.Doc{Repo: name, Path: path, Fork: repo.Fork, Archived: repo.Archived, Text: h.texts[content]}
 			if h.canRead(user, repo) && matcher.Matches(doc) {
-				want[place{name, repo.commit, path}] = match{contract.BlobID(content), matcher.Lines(doc.Text)}
+				want[place{name, repo.commit, path}] = match{contract.BlobID(content), matcher.At(doc).Lines(doc.Text)}
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func operators(w *world) {
 	w.push("r", files{"1": "ant\n", "2": "bee\n", "3": "ant\nbee\n", "4": "cow\n", "5": "bee\ncow\n"})
 	w.finds(`ant bee`, "r/3:1,2")
 	w.finds(`ant AND bee`, "r/3:1,2")
-	w.finds(`ant OR bee cow`, "r/1:1", "r/3:1,2", "r/5:1,2")
+	w.finds(`ant OR bee cow`, "r/1:1", "r/3:1", "r/5:1,2")
 	w.finds(`(ant OR bee) cow`, "r/5:1,2")
 	w.finds(`NOT ant bee`, "r/2:1", "r/5:1")
 	w.finds(`NOT (ant bee) org:@`, "r/1", "r/2", "r/4", "r/5")

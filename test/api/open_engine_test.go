@@ -38,20 +38,6 @@ func TestAWholeWordBeyondASCIIGoesBeforeItsSubstrings(t *testing.T) {
 	require.Equal(t, "tests/whole.py", w.search("größe").Results[0].Locations[0].Path)
 }
 
-func TestNoLocationIsGivenALineThatMatchesOnlyInItsCopy(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a search gives a location a line that matches only in an identical file")
-	w := loneWorld(t)
-	w.create("r")
-	text := "def twinfn():\n    alphaone = 1\n"
-	w.push("r", files{"a.py": text, "b.txt": text})
-	for _, result := range w.search("symbol:twinfn OR alphaone").Results {
-		if result.Locations[len(result.Locations)-1].Path == "b.txt" {
-			require.Len(t, result.Lines, 1)
-		}
-	}
-}
-
 func TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "a huge repository ranks as before while it is refiled")

@@ -171,7 +171,8 @@ func (w *world) walk(search contract.Search) (results []contract.Result) {
 			return results
 		}
 		require.Equal(w, []string{contract.ReasonLimit}, page.Reasons, search.Query)
-		require.Len(w, page.Results, search.Limit, "limit means a full page")
+		blobs := slices.CompactFunc(page.Results, func(a, b contract.Result) bool { return a.Blob == b.Blob })
+		require.Len(w, blobs, search.Limit, "limit means a full page")
 		search.Cursor = page.Cursor
 	}
 }

@@ -29,6 +29,13 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			return nil, err
 		}
 	}
+	run.FirstPageReader = run.Reader
+	if view.FirstPageReader != nil {
+		run.FirstPageReader, err = n.reader(view.FirstPageReader)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if run.Damaged, err = n.decodeSet(view.Damaged.GetRepos(), view.Damaged.GetHash()); err != nil {
 		return nil, err
 	}

@@ -29,9 +29,11 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	}
 	var ids []uint32
 	for _, file := range files {
-		for _, location := range file.Locations {
-			if names[location.Repo] == nil {
-				ids = append(ids, location.Repo)
+		for _, part := range file.Parts() {
+			for _, location := range part.Locations {
+				if names[location.Repo] == nil {
+					ids = append(ids, location.Repo)
+				}
 			}
 		}
 	}

@@ -99,7 +99,25 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.position(after)) }
+func (j *job) cursor(after []byte) (string, error) {
+	cursor := j.position(after)
+	cursor.FirstPageEpoch = cmp.Or(j.begin.View.FirstPageEpoch, cursor.Epoch)
+	cursor.FirstPageSignature = j.Signer.Sign(firstPage(j.begin.View.Query, cursor))
+	return formatCursor(cursor)
+}
+
+// firstPage is the part of a search's cursor that is signed. Whoever could choose it could have a new query ranked by rights that they have lost.
+func firstPage(query string, cursor *wire.Cursor) string {
+	return fmt.Sprintf("search for query %q at epoch %d, begun at epoch %d", query, cursor.Epoch, cursor.FirstPageEpoch)
+}
+
+// firstPageEpoch returns a cursor's, or 0 unless a gateway has signed it. The page is then ranked by the rights of now, as a first page is.
+func (s *Searcher) firstPageEpoch(query string, cursor *wire.Cursor) uint64 {
+	if cursor.FirstPageEpoch == 0 || !s.Signer.Signed(firstPage(query, cursor), cursor.FirstPageSignature) {
+		return 0
+	}
+	return cursor.FirstPageEpoch
+}
 
 func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{

@@ -12,8 +12,9 @@ import (
 
 func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 	j := &job{
-		begin: &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
-		gaps:  gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
+		Searcher: New(Config{}),
+		begin:    &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
+		gaps:     gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
 	}
 	cursor, err := j.cursor(make([]byte, wire.KeyLen))
 	require.NoError(t, err)

@@ -25,6 +25,8 @@ const (
 	pieceWork = pieceBytes * cost.AnswerByte
 	// pieceTimeout is the time for each piece once the answer has begun: the longest timeout, once for the queue and once for the shard.
 	pieceTimeout = 2 * api.MaxTimeoutMS * time.Millisecond
+	// leastPartBytes lets each result of a file have a location.
+	leastPartBytes = 256
 	// longestPage ends a page that is read very slowly, so that it gives up its memory and its snapshot.
 	longestPage = 2 * time.Minute
 )
@@ -109,7 +111,7 @@ func (p *page) deliver() error {
 			}
 			p.hits[p.given].File, files[i] = nil, nil
 			p.given++
-			if err := p.writeResult(file, names); err != nil {
+			if err := p.writeFile(file, names); err != nil {
 				return err
 			}
 		}
@@ -277,13 +279,25 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 	return admitted, p.ctx.Err()
 }
 
-// writeResult writes a file from its first piece on. It leaves out what would take the result past the output's capacity.
-func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (err error) {
+// writeFile writes a result for each part of a file. It leaves out what would take the file past the output's capacity.
+func (p *page) writeFile(file *wire.File, names map[uint32]*wire.RepoName) error {
+	parts := file.Parts()
+	full := p.size() + p.out.Capacity()
+	for i, part := range parts {
+		share := (full - p.size()) / (len(parts) - i)
+		if err := p.writeResult(part, names, p.size()+max(share, leastPartBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeResult writes a part of a file from its first piece on, until the page's size reaches full.
+func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName, full int) (err error) {
 	if len(file.Locations) == 0 {
 		return nil
 	}
 	result := api.Result{Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lossy: file.Lossy}
-	full := p.size() + p.out.Capacity()
 	p.out.BeginResult(&result)
 	for file != nil {
 		result.MoreLocations = result.MoreLocations || file.MoreLocations

@@ -31,7 +31,7 @@ func TestLinksAndCommitsCountTowardsAPagesSize(t *testing.T) {
 	}
 	out := &emptyOutput{}
 	p := &page{driver: &driver{}, delivery: delivery{out: out, commits: map[string]string{}}}
-	require.NoError(t, p.writeResult(file, names))
+	require.NoError(t, p.writeFile(file, names))
 	require.True(t, out.last.MoreLocations)
 
 	var end strings.Builder

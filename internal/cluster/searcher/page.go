@@ -77,6 +77,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
+	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, cursor)
 	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == ""
 	if whole != nil {
 		begin.RepoIds = maps.Clone(whole.names.ids) // A hedged call may outlast the page.

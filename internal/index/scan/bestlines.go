@@ -115,7 +115,7 @@ func (c *lineChoice) emptyScores(lines int) []rank.LineScore {
 func (c *lineChoice) chooseTerms(mayMatch func(term int) bool) {
 	c.scoredTerms = c.scoredTerms[:0]
 	for _, term := range c.longestFirst {
-		if c.truth[term] != query.No && mayMatch(term) {
+		if c.truth[term] != query.No && slices.Contains(c.shownTerms, term) && mayMatch(term) {
 			c.scoredTerms = append(c.scoredTerms, term)
 		}
 	}

@@ -28,6 +28,7 @@ type compiled struct {
 	patterns []pattern // by term
 	// contentTerms are the terms that read content, and lineTerms those of them that give lines.
 	contentTerms, lineTerms []int
+	alternatives            []alternative
 	// readsRepo means that some term tells apart two repositories that have a blob at one path.
 	readsRepo bool
 	// dialects holds, for each language term, all the languages that it finds.
@@ -121,6 +122,7 @@ func compile(source string) (*compiled, error) {
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
+	c.addAlternatives(q.Root)
 	c.longestFirst = slices.DeleteFunc(slices.Clone(c.lineTerms), c.dependsOnGrammar)
 	slices.SortStableFunc(c.longestFirst, func(a, b int) int {
 		return len(q.Terms[b].Pattern.String()) - len(q.Terms[a].Pattern.String())

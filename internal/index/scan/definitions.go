@@ -130,7 +130,7 @@ func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.
 		if best <= class || !k.readToVerify(block, &k.uncharged) {
 			break
 		}
-		for _, own := range k.classifyDefinitions(grammar, true) {
+		for _, own := range k.classifyDefinitions(k.lineTerms, grammar, true) {
 			best = min(best, own)
 		}
 	}
@@ -139,12 +139,12 @@ func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.
 
 // classifyDefinitions returns the class of each definition in the text buffer. Unless byName is set,
 // only symbol: terms want any. The result lasts until the next call.
-func (f *file) classifyDefinitions(grammar symbols.Grammar, byName bool) []rank.Class {
+func (f *file) classifyDefinitions(terms []int, grammar symbols.Grammar, byName bool) []rank.Class {
 	f.definitionClasses = f.definitionClasses[:0]
 	for range f.definitions {
 		f.definitionClasses = append(f.definitionClasses, unwanted)
 	}
-	for _, term := range f.lineTerms {
+	for _, term := range terms {
 		switch {
 		case f.Terms[term].Qualified != nil:
 			f.wantOwned(term, grammar)

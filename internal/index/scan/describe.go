@@ -2,7 +2,6 @@ package scan
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -17,6 +16,8 @@ type describer struct {
 	*lineBuffers
 	// room is the bytes of files that the response may still take.
 	room int
+	// shownTerms are those that give the file its lines.
+	shownTerms []int
 }
 
 // describe returns a piece of the file's locations and lines, or nil if it is no hit. want may be nil.
@@ -24,44 +25,99 @@ func (d *describer) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	if !d.locate() {
 		return nil
 	}
-	out := &wire.File{Blob: bytes.Clone(d.id[:]), Lossy: d.cursors.segment.Info(d.doc).Flags&segment.Lossy != 0}
-	if want.GetPending() != nil { // The piece that found them has verified the file.
+	out := d.newPiece()
+	isHit := true
+	switch {
+	case want.GetPending() != nil: // The piece that found them has verified the file.
 		d.addPendingLines(out, want, detail)
-		d.chargeAnswer(out)
-		return out
+	case detail.GetUnranked():
+		isHit = d.describeUnranked(out, want, detail)
+	default:
+		isHit = d.describeRanked(out, want, detail)
 	}
-
-	// A piece has one set of lines. Its definitions are those of its first location.
-	grammar := symbols.None
-	if detail.GetUnranked() {
-		if !want.GetSkipLocations() && !d.addAnyLocations(out, want.GetAfterLocation(), detail) {
-			return nil
-		}
-		if d.readsCode() {
-			for _, at := range d.locationsAfter(want.GetAfterLocation(), 1) {
-				grammar = grammarAt(at)
-				d.chooseOwnedLines(at)
-			}
-		}
-	} else {
-		limit := int(detail.GetMaxLocations())
-		if want.GetSkipLocations() {
-			limit = 0
-		}
-		found := d.ranked(limit + 1)
-		if len(found) == 0 {
-			return nil
-		}
-		grammar = grammarAt(found[0])
-		d.chooseOwnedLines(found[0])
-		out.MoreLocations = len(found) > limit && !want.GetSkipLocations()
-		d.addBestLocations(out, found[:min(limit, len(found))], int(want.GetLocationsGiven()))
-	}
-	if out.Rest == nil {
-		d.addLines(out, want, detail, grammar)
+	if !isHit {
+		return nil
 	}
 	d.chargeAnswer(out)
 	return out
+}
+
+func (d *describer) newPiece() *wire.File {
+	return &wire.File{Blob: bytes.Clone(d.id[:]), Lossy: d.cursors.segment.Info(d.doc).Flags&segment.Lossy != 0}
+}
+
+// describeUnranked gives a piece the next locations that have the same lines, and those lines.
+func (d *describer) describeUnranked(out *wire.File, want *wire.Want, detail *wire.Detail) (isHit bool) {
+	if !want.GetSkipLocations() && !d.addAnyLocations(out, want.GetAfterLocation(), detail) {
+		return false
+	}
+	if !d.linesDependOnLocation() {
+		d.shownTerms = d.lineTerms
+		d.addLines(out, want, detail, symbols.None)
+		return true
+	}
+	for _, at := range d.locationsAfter(want.GetAfterLocation(), 1) {
+		d.addLinesAt(at, out, want, detail)
+	}
+	return true
+}
+
+// describeRanked gives a piece the best locations, and their best lines.
+func (d *describer) describeRanked(out *wire.File, want *wire.Want, detail *wire.Detail) (isHit bool) {
+	limit := int(detail.GetMaxLocations())
+	if want.GetSkipLocations() && want.GetPart() == 0 {
+		limit = 0 // The lines are those of the best location.
+	}
+	found := d.ranked(limit + 1)
+	if len(found) == 0 {
+		return false
+	}
+	out.MoreLocations = len(found) > limit && !want.GetSkipLocations()
+	if limit == 0 {
+		d.addLinesAt(found[0], out, want, detail)
+		return true
+	}
+	parts := d.partsOf(found[:min(limit, len(found))], detail)
+	if int(want.GetPart()) >= len(parts) {
+		return false
+	}
+	d.describePart(parts[want.GetPart()], out, want, detail)
+	if isLaterPiece := want.GetSkipLocations() || want.GetLocationsGiven() > 0; isLaterPiece {
+		return true
+	}
+	for number := 1; number < len(parts); number++ {
+		piece := d.newPiece()
+		piece.MoreLocations = out.MoreLocations
+		d.describePart(parts[number], piece, &wire.Want{Part: uint32(number)}, detail)
+		out.LaterParts = append(out.LaterParts, piece)
+	}
+	return true
+}
+
+// describePart gives a piece those of a part's locations that earlier pieces didn't, and then its lines.
+func (d *describer) describePart(part []locations.Ref, out *wire.File, want *wire.Want, detail *wire.Detail) {
+	if want.GetSkipLocations() {
+		d.addLinesAt(part[0], out, want, detail)
+		return
+	}
+	given := min(int(want.GetLocationsGiven()), len(part))
+	out.Locations = copyLocations(d.fit(part[given:]))
+	given += len(out.Locations)
+	switch {
+	case given < len(part):
+		out.Rest = &wire.Want{Shard: d.Shard, Blob: out.Blob, Part: want.GetPart(), LocationsGiven: uint32(given)}
+	case want.GetPart() > 0 && d.room <= 0: // Only one line of a file may run over the room.
+		out.Rest = &wire.Want{Shard: d.Shard, Blob: out.Blob, Part: want.GetPart(), SkipLocations: true}
+	default:
+		d.addLinesAt(part[0], out, want, detail)
+	}
+}
+
+// addLinesAt is addLines for one location.
+func (d *describer) addLinesAt(at locations.Ref, out *wire.File, want *wire.Want, detail *wire.Detail) {
+	d.shownTerms = d.termsShownAt(at)
+	d.chooseOwnedLines(at)
+	d.addLines(out, want, detail, grammarAt(at))
 }
 
 // locationsAfter returns the reader's first matching locations after one, which may be nil, in no order of rank.
@@ -80,34 +136,6 @@ func (d *describer) addAnyLocations(out *wire.File, after *wire.Location, detail
 	out.Locations = copyLocations(d.fit(d.withSameLines(found[:min(limit, len(found))])))
 	out.MoreLocations = len(out.Locations) < len(found)
 	return true
-}
-
-// withSameLines cuts locations off at the first whose lines may differ. Only those of symbol: and uses: depend on the location.
-func (d *describer) withSameLines(found []locations.Ref) []locations.Ref {
-	for i := 1; i < len(found) && d.readsCode(); i++ {
-		if !d.defineAlike(found[i-1], found[i]) {
-			return found[:i]
-		}
-	}
-	return found
-}
-
-func (d *describer) defineAlike(a, b locations.Ref) bool {
-	if grammarAt(a) != grammarAt(b) {
-		return false
-	}
-	return bytes.Equal(a.Path(), b.Path()) || !slices.ContainsFunc(d.qualifiedTerms, func(term int) bool {
-		return !slices.Equal(d.ownedLinesAt(term, a), d.ownedLinesAt(term, b))
-	})
-}
-
-// addBestLocations gives a file those of its locations that earlier pieces didn't.
-func (d *describer) addBestLocations(out *wire.File, found []locations.Ref, given int) {
-	out.Locations = copyLocations(d.fit(found[min(given, len(found)):]))
-	given += len(out.Locations)
-	if given < len(found) {
-		out.Rest = &wire.Want{Shard: d.Shard, Blob: out.Blob, LocationsGiven: uint32(given)}
-	}
 }
 
 // fit returns the first locations, up to the one that uses up the response's room.

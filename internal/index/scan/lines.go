@@ -88,7 +88,7 @@ func (d *describer) packLines(out *wire.File, want *wire.Want, detail *wire.Deta
 	}
 	out.MoreLines = result.PassedOver
 	out.Rest = &wire.Want{
-		Shard: d.Shard, Blob: out.Blob, SkipLocations: true, AfterLocation: want.GetAfterLocation(),
+		Shard: d.Shard, Blob: out.Blob, Part: want.GetPart(), SkipLocations: true, AfterLocation: want.GetAfterLocation(),
 		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),
 	}
 	if !whole {
@@ -104,7 +104,7 @@ func (d *describer) packLines(out *wire.File, want *wire.Want, detail *wire.Deta
 // everyMatcher includes those that this replica's index ruled out, so that a place means the same on another.
 func (d *describer) everyMatcher() []*match.Matcher {
 	d.matchers = d.matchers[:0]
-	for _, term := range d.lineTerms {
+	for _, term := range d.shownTerms {
 		if !d.dependsOnGrammar(term) {
 			d.matchers = append(d.matchers, d.patterns[term].matcher())
 		}
@@ -116,7 +116,7 @@ func (d *describer) everyMatcher() []*match.Matcher {
 // It reports whether they need the whole text instead.
 func (d *describer) chooseBlocks(grammar symbols.Grammar) (whole bool) {
 	d.matchers, d.blocks = d.matchers[:0], d.blocks[:0]
-	for _, term := range d.lineTerms {
+	for _, term := range d.shownTerms {
 		isSymbol := d.Terms[term].Kind == query.Symbol
 		if d.truth[term] == query.No || isSymbol && grammar == symbols.None || d.Terms[term].Kind == query.Uses {
 			continue
@@ -149,7 +149,7 @@ func appendUnion(dst, a, b []uint32) []uint32 {
 func (d *describer) chunk(firstLine uint32, grammar symbols.Grammar, byName bool) match.Chunk {
 	d.names = d.names[:0]
 	if grammar != symbols.None {
-		for i, class := range d.classifyDefinitions(grammar, byName) {
+		for i, class := range d.classifyDefinitions(d.shownTerms, grammar, byName) {
 			if class != unwanted {
 				// No one term matches all of the joined name.
 				d.names = append(d.names, match.Name{Start: d.definitions[i].Start, End: d.definitions[i].End, OnlyMarks: class < rank.Phrase})

@@ -12,7 +12,7 @@ type audience uint8
 
 const (
 	reader     audience = iota // the caller at both epochs
-	readerThen                 // the caller at the content epoch, which ranks go by
+	readerThen                 // the caller at the content epoch and at the first page, which ranks go by
 	audiences
 )
 
@@ -50,7 +50,7 @@ func (m *matching) testAccess(at locations.Ref) locations.Verdict {
 	switch {
 	case !m.spend(costOfTest):
 		return locations.Stop
-	case m.who == reader && m.canRead(at), m.who == readerThen && m.couldRead(at):
+	case m.who == reader && m.canRead(at), m.who == readerThen && m.ranksBy(at):
 		return locations.Accept
 	}
 	return locations.Reject
@@ -111,21 +111,26 @@ func (m *matching) evalExact(at locations.Ref) query.Tri {
 		m.verify(m.contentTerms[0], &m.uncharged)
 		return m.evalKnown(at, true, &m.uncharged)
 	}
-	return m.Eval(func(term int) query.Tri {
-		kind := m.Terms[term].Kind
+	return m.verifyAt(m.Root, at)
+}
+
+// verifyAt evaluates a part of the query at a location, after probe. It reads content if need be.
+func (f *file) verifyAt(part *query.Expr, at locations.Ref) query.Tri {
+	return part.Eval(func(term int) query.Tri {
+		kind := f.Terms[term].Kind
 		if kind == query.Symbol {
-			return m.verifySymbol(term, at, &m.uncharged)
+			return f.verifySymbol(term, at, &f.uncharged)
 		}
 		if kind == query.Uses {
-			return m.verifyUses(term, grammarAt(at), &m.uncharged)
+			return f.verifyUses(term, grammarAt(at), &f.uncharged)
 		}
-		if kind != query.Content && m.holdsAt(term, at) {
+		if kind != query.Content && f.holdsAt(term, at) {
 			return query.Yes
 		}
 		if !readsContent(kind) {
 			return query.No
 		}
-		return m.verify(term, &m.uncharged)
+		return f.verify(term, &f.uncharged)
 	})
 }
 

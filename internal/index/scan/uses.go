@@ -95,7 +95,7 @@ func (a *auditor) expectedForUses() time.Duration {
 
 // usedNames returns those of the terms that give lines and that the file uses.
 func (d *describer) usedNames(grammar symbols.Grammar) (names []string) {
-	for _, term := range d.lineTerms {
+	for _, term := range d.shownTerms {
 		if d.Terms[term].Kind == query.Uses && d.verifyUses(term, grammar, &d.uncharged) == query.Yes {
 			names = append(names, d.patterns[term].usedNames...)
 		}

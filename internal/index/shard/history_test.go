@@ -311,6 +311,9 @@ func (h *history) ask() {
 		run.Ranker = h.caller()
 	}
 	req.View = view(h.onRefs(h.query(pick(h.Rand, 0, 1, 2, 2))), e, a)
+	if a != e && (a+e)%3 == 0 {
+		req.View.FirstPageEpoch, run.FirstPageReader = (e+a+1)/2, run.Reader
+	}
 	if h.unusual {
 		req.View.Withheld = h.withheldFrom(run.Ranker, e)
 		req.View.Opening = h.openingAt(e)

@@ -20,7 +20,7 @@ func (q *modelQuery) bestFirst(id blob.ID, hit modelHit) []uint32 {
 		line := text[number-1]
 		score := []int{oneIf(slices.Contains(hit.defining, number) || slices.Contains(hit.using, number)), 0, 0, 0, 0}
 		for i, term := range q.Terms {
-			if spansLines || !term.Positive || term.Kind != query.Text && term.Kind != query.Content || !q.regexps[i].Match(line) {
+			if spansLines || !slices.Contains(hit.terms, i) || term.Kind != query.Text && term.Kind != query.Content || !q.regexps[i].Match(line) {
 				continue
 			}
 			class := q.classOfWordsIn(line, i)

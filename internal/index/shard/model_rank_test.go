@@ -186,7 +186,7 @@ func (q *modelQuery) addDefinitions(hit *modelHit, best *modelPlace, unranked bo
 	}
 	for i, term := range q.Terms {
 		isSymbol := term.Kind == query.Symbol
-		if !term.Positive || !term.Kind.ReadsContent() || !isSymbol && unranked {
+		if !slices.Contains(hit.terms, i) || !term.Kind.ReadsContent() || !isSymbol && unranked {
 			continue
 		}
 		wanted = append(wanted, q.definitions(best, i)...)

@@ -90,6 +90,8 @@ func (m *model) live(epoch uint64) (live []*modelPlace) {
 
 // modelHit is a file as a complete answer gives it.
 type modelHit struct {
+	// terms are those that give lines.
+	terms []int
 	// using are the lines that a uses: term gives.
 	using  []uint32
 	key    []byte
@@ -97,6 +99,8 @@ type modelHit struct {
 	lines  []uint32
 	// defining are those of lines that have a definition. best has them all, best first, if they are ranked.
 	defining, best []uint32
+	// isCut says that places are those of one part of a file that has more than can be shown.
+	isCut bool
 }
 
 // modelQuery evaluates one view.
@@ -222,6 +226,9 @@ func (q *modelQuery) couldRead(run scan.Run, p *modelPlace) bool {
 	if wire.IsRef(p.repo) && !q.HasRefs() {
 		return false
 	}
+	if first := q.view.FirstPageEpoch; first != 0 && !run.FirstPageReader.CanRead(q.word(p.repo, first)) {
+		return false
+	}
 	return run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) && !slices.Contains(q.view.Withheld, p.repo)
 }
 
@@ -260,12 +267,27 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 	return hits
 }
 
+// termsThatHold returns those under no NOT that hold at a location, as does all that they are a part of.
+func (q *modelQuery) termsThatHold(at *modelPlace, e *query.Expr) (terms []int) {
+	if e.Op == query.Not || e.Eval(func(term int) query.Tri { return tri(q.holds(at, term)) }) == query.No {
+		return nil
+	}
+	if e.Op == query.Leaf && q.Terms[e.Term].Positive {
+		return []int{e.Term}
+	}
+	for _, kid := range e.Kids {
+		terms = append(terms, q.termsThatHold(at, kid)...)
+	}
+	return terms
+}
+
 // addLines gives a hit the lines that match at a location.
 func (q *modelQuery) addLines(hit *modelHit, at *modelPlace, unranked bool) {
+	hit.terms = q.termsThatHold(at, q.Root)
 	q.addDefinitions(hit, at, unranked)
 	for i, term := range q.Terms {
 		switch {
-		case !term.Positive:
+		case !slices.Contains(hit.terms, i):
 		case term.Kind == query.Uses:
 			hit.using = append(hit.using, q.linesUsing(at, i)...)
 		case term.Kind == query.Text, term.Kind == query.Content:

@@ -258,7 +258,7 @@ func (w *world) checkpoint(s *Shard) string {
 
 // view resolves repo:o/N and org:N to the id N.
 func view(source string, content, accessEpoch uint64) *wire.View {
-	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch}
+	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true}
 	if content != accessEpoch {
 		v.Ranker = new(wire.Caller)
 	}
@@ -322,9 +322,12 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
 			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)
 			require.Equal(t, i < int(req.Inline), hit.File != nil)
-			if req.Detail.Unranked && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Symbol || t.Kind == query.Uses }) {
+			switch {
+			case !req.Detail.Unranked:
+				w.checkParts(req, run, q, hit, want[got])
+			case q.linesMayDiffer():
 				w.checkLinesOfEachLocation(req, run, q, hit, want[got])
-			} else {
+			default:
 				w.checkFile(req, run, hit, want[got])
 			}
 			got++
@@ -391,7 +394,7 @@ func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, 
 			file = w.fetch(&wire.FetchRequest{View: req.View, Detail: detail}, ask, run)
 		}
 		require.Equal(t, w.contents[blob.ID(ask.Blob)].Lossy, file.Lossy)
-		require.Equal(t, len(want.places) > int(detail.MaxLocations), file.MoreLocations, req)
+		require.Equal(t, want.isCut || len(want.places) > int(detail.MaxLocations), file.MoreLocations, req)
 		require.Equal(t, len(want.lines) > int(detail.MaxLines), file.MoreLines, req)
 		require.Len(t, file.Locations, min(len(want.places), int(detail.MaxLocations)), req)
 		got := unpack(t, file)

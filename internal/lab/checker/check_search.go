@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -115,16 +116,17 @@ func (w *walk) turnTo(p page, i int) {
 func (w *walk) form(p page) {
 	a := p.Answer
 	w.coverage(&a.Coverage)
-	atBound := func(r contract.Result) bool { return len(r.Locations) == w.maxLocations }
-	full, continued := len(a.Results) == w.limit || a.Bytes >= contract.FullPageBytes, contract.ReasonLimit
+	files := w.filesOf(a)
+	atBound := func(f shownFile) bool { return f.locations() == w.maxLocations }
+	full, continued := len(files) == w.limit || a.Bytes >= contract.FullPageBytes, contract.ReasonLimit
 	if w.Export {
 		continued = contract.ReasonBudget
 	}
 	for complaint, broken := range map[string]bool{
 		continued + " doesn't go with a cursor":  a.Has(continued) != (a.Cursor != ""),
-		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && !full,
+		"limit doesn't go with a full page":      len(files) > w.limit || a.Has(contract.ReasonLimit) && !full,
 		"the page goes on long after it is full": a.Bytes > 2*contract.FullPageBytes+1<<20,
-		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(a.Results, atBound),
+		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(files, atBound),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
 		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
 	} {
@@ -234,25 +236,57 @@ func (w *walk) damage(p page) {
 	}
 }
 
+// shownFile is a blob's results, which follow each other. It has several if its locations differ in their lines.
+type shownFile []contract.Result
+
+func (f shownFile) locations() (count int) {
+	for _, result := range f {
+		count += len(result.Locations)
+	}
+	return count
+}
+
+func (w *walk) filesOf(a *contract.Page) (files []shownFile) {
+	for i, result := range a.Results {
+		if w.Export || i == 0 || result.Blob != a.Results[i-1].Blob {
+			files = append(files, nil)
+		}
+		files[len(files)-1] = append(files[len(files)-1], result)
+	}
+	return files
+}
+
 func (w *walk) results(a *contract.Page) {
 	cut := false
-	for _, result := range a.Results {
-		if _, again := w.blobs[result.Blob]; again && !w.Export {
-			w.broke(RuleCursor, "%s is returned twice", result.Blob)
+	for _, file := range w.filesOf(a) {
+		blob := file[0].Blob
+		if _, again := w.blobs[blob]; again && !w.Export {
+			w.broke(RuleCursor, "%s is returned twice", blob)
 		}
-		w.blobs[result.Blob] = a.Has(contract.ReasonLocations) && len(result.Locations) == w.maxLocations
-		if len(result.Locations) == 0 || len(result.Locations) > w.maxLocations {
-			w.broke(RuleForm, "%s has %d locations", result.Blob, len(result.Locations))
-			continue
+		w.blobs[blob] = a.Has(contract.ReasonLocations) && file.locations() == w.maxLocations
+		for i, result := range file {
+			if len(result.Locations) == 0 || file.locations() > w.maxLocations {
+				w.broke(RuleForm, "%s has %d locations, and %d in one result", blob, file.locations(), len(result.Locations))
+				continue
+			}
+			if slices.ContainsFunc(file[:i], func(earlier contract.Result) bool { return w.couldBeOne(earlier, result) }) {
+				w.broke(RuleCursor, "%s is returned twice, with the same lines", blob)
+			}
+			for _, location := range result.Locations {
+				w.location(location, blob)
+			}
+			cut = w.content(result, a) || cut
 		}
-		for _, location := range result.Locations {
-			w.location(location, result.Blob)
-		}
-		cut = w.content(result, a) || cut
 	}
 	if cut != a.Has(contract.ReasonLines) && !a.Has(contract.ReasonBudget) {
 		w.broke(RuleComplete, "lines were left out: %t, and the reasons are %v", cut, a.Reasons)
 	}
+}
+
+// couldBeOne reports whether two results of a blob have the same lines, and too few for either to have been cut or left uncompared.
+func (w *walk) couldBeOne(a, b contract.Result) bool {
+	const surelyCompared = 16 << 10
+	return reflect.DeepEqual(a.Lines, b.Lines) && len(a.Lines) < w.maxLines && sizeOf(a) < surelyCompared
 }
 
 func (w *walk) location(location contract.Location, blob string) {
@@ -280,20 +314,50 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 		w.broke(RuleInCommit, "the content %s was never uploaded", result.Blob)
 		return false
 	}
-	want, shown := w.matcher.Lines(text), w.maxLines
+	shown := w.maxLines
 	// Only a result that fills a page by itself is cut for its size, and it is then the last.
 	tooLarge := a.Bytes >= contract.FullPageBytes && result.Blob == a.Results[len(a.Results)-1].Blob && sizeOf(result) >= contract.FullPageBytes*9/10
 	if a.Has(contract.ReasonBudget) && !w.Export || tooLarge {
 		shown = min(shown, len(result.Lines))
 	}
-	if err := oracle.CompareLines(result.Lines, w.matcher.Shown(text, result.Lines, shown)); err != nil {
-		w.broke(RuleMatch, "%s %s: %v", best.Repo, best.Path, err)
+	var want []contract.Line
+	for _, at := range result.Locations {
+		var err error
+		want, err = w.linesAt(at, text, result.Lines, shown)
+		if err != nil {
+			w.broke(RuleMatch, "%s %s: %v", at.Repo, at.Path, err)
+			break
+		}
 	}
 	language := oracle.Language(best.Path)
 	if !w.Export && (language != "" && result.Language != language || len(want) > 0 && result.Lossy != text.Lossy) {
 		w.broke(RuleMatch, "%s %s has language %q and lossy %t", best.Repo, best.Path, result.Language, result.Lossy)
 	}
 	return len(want) > shown
+}
+
+// linesAt returns all of a location's lines, and an error unless those that it got are the ones to show.
+// Which sides of an OR hold there can depend on its repository's name and settings, so any that it may have had will do.
+func (w *walk) linesAt(at contract.Location, text *oracle.Text, got []contract.Line, shown int) (all []contract.Line, err error) {
+	var matchers []*oracle.Matcher
+	if c := w.commits[at.Commit]; c != nil {
+		for _, doc := range w.variants(c.repo) {
+			doc.Path, doc.Text = at.RawPath(), text
+			if w.matcher.Matches(doc) {
+				matchers = append(matchers, w.matcher.At(doc))
+			}
+		}
+	}
+	if len(matchers) == 0 || !w.OwnLines {
+		matchers = append(matchers, w.matcher)
+	}
+	for _, matcher := range matchers {
+		all, err = matcher.Lines(text), oracle.CompareLines(got, matcher.Shown(text, got, shown))
+		if err == nil {
+			break
+		}
+	}
+	return all, err
 }
 
 // sizeOf returns a result's size as JSON.

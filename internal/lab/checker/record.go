@@ -50,6 +50,8 @@ type header struct {
 	Gateways    []string      `json:"gateways"`
 	SnapshotAge time.Duration `json:"snapshot_age"`
 	MayLoseData bool          `json:"may_lose_data,omitempty"`
+	// OwnLines says that no location may get the lines of a side of an OR that fails there.
+	OwnLines bool `json:"own_lines,omitempty"`
 }
 
 func (h *header) owners() [2]string { return [2]string{h.Namespace + "-a", h.Namespace + "-b"} }

@@ -254,11 +254,10 @@ function alsoIn(result, origin, inHeader) {
   else if (more) {
     /** @param {HTMLButtonElement} clicked */
     const lengthen = async (clicked) => {
-      const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
-      const found = page.results.find((result) => result.blob === blob);
+      const page = await search({ ...origin.request, context: 0, max_locations: mostLocations });
       // The card's own place is no longer the first if the reader has lost access to it.
-      const sameCard = found && samePlace(found.locations[0], locations[0]);
-      const longer = sameCard && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls }, inHeader);
+      const found = page.results.find((other) => other.blob === blob && samePlace(other.locations[0], locations[0]));
+      const longer = found && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls }, inHeader);
       if (!longer) return clicked.replaceWith(changedNote());
       longer.classList.add("lengthened");
       details.replaceWith(Object.assign(longer, { open: details.open }));

@@ -130,7 +130,8 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   const showNumbers = () => {
     const whole = isWhole();
     const total = totals.all && headline(totals.all);
-    const shown = cursor ? `first ${results.length} shown` : whole && totals.all?.files !== results.length && `${results.length} distinct`;
+    const distinct = new Set(results.map(({ blob }) => blob)).size;
+    const shown = cursor ? `first ${results.length} shown` : whole && totals.all?.files !== distinct && `${distinct} distinct`;
     const lines = cursor ? undefined : matchingLines(results);
     const notes = [
       besideSuggestion && "for the query as typed", total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -69,6 +70,10 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
+	if v.HasFormat(6) {
+		view.LinesByLocation = true
+		s.addFirstPage(view, who, cmp.Or(req.FirstPageEpoch, s.access))
+	}
 	s.repoIDs = req.RepoIds
 	s.resolve(q)
 	if req.NewQuery && len(req.RepoIds) == 0 && s.namesHaveMoved() {
@@ -93,6 +98,22 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	s.addSelection(resp)
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
 	return resp, nil
+}
+
+// addFirstPage gives a view the rights that its caller had at the search's first page, if that came after the snapshot.
+func (s *scope) addFirstPage(view *wire.View, who caller, epoch uint64) {
+	epoch = min(epoch, s.access)
+	if epoch <= s.content {
+		return
+	}
+	view.FirstPageEpoch = epoch
+	if epoch == s.access {
+		return
+	}
+	lists := wire.EncodeBitmap(s.rightsAt(who, epoch).Lists)
+	if !bytes.Equal(lists, view.Reader.Lists) {
+		view.FirstPageReader = &wire.Caller{Admin: who.admin, Lists: lists}
+	}
 }
 
 // addSelection says what the query's names select, and which shards have that.

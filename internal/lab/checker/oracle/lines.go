@@ -15,13 +15,37 @@ import (
 // longestLine is the most bytes that a line may have and still be returned whole.
 const longestLine = 1024
 
+// At returns a Matcher for the lines of a matching location, where a side of an OR that fails gives none.
+func (m *Matcher) At(doc Doc) *Matcher {
+	var shown []*compiled
+	var places []int
+	var visit func(*compiled)
+	visit = func(c *compiled) {
+		if !c.matches(doc) {
+			return
+		}
+		if slices.Contains(m.positive, c) {
+			shown, places = append(shown, c), append(places, slices.Index(m.positive, c))
+		}
+		for _, kid := range c.kids {
+			visit(kid)
+		}
+	}
+	visit(m.root)
+	key := fmt.Sprint(places)
+	if m.narrowed[key] == nil {
+		m.narrowed[key] = &Matcher{root: m.root, positive: m.positive, shown: shown, lines: map[*Text][]contract.Line{}, narrowed: m.narrowed}
+	}
+	return m.narrowed[key]
+}
+
 // Lines returns every line that a term under no NOT matches, whole, with its ranges in order.
 func (m *Matcher) Lines(text *Text) []contract.Line {
 	if lines, known := m.lines[text]; known {
 		return lines
 	}
 	ranges := map[int][][2]int{}
-	for _, term := range m.positive {
+	for _, term := range m.shown {
 		if term.inContent(text) {
 			term.eachMatch(text, func(line int, span [2]int) { ranges[line] = append(ranges[line], span) })
 		}
@@ -103,7 +127,7 @@ func wordScore(line string, term *compiled) (score int) {
 }
 
 func (m *Matcher) termsIn(line string) (count int) {
-	for _, term := range m.positive {
+	for _, term := range m.shown {
 		if term.Op != OpSymbol && term.pattern.MatchString(line) {
 			count++
 		}

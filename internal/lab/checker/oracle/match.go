@@ -28,7 +28,11 @@ func Language(file string) string { return languages[path.Ext(file)] }
 type Matcher struct {
 	root     *compiled
 	positive []*compiled // the content patterns under no NOT
-	lines    map[*Text][]contract.Line
+	// shown are those of positive that give lines.
+	shown []*compiled
+	lines map[*Text][]contract.Line
+	// narrowed has the results of At, by the places of their shown terms in positive.
+	narrowed map[string]*Matcher
 }
 
 type compiled struct {
@@ -41,7 +45,7 @@ type compiled struct {
 
 // Compile prepares a query. It fails only for a regex that Go refuses.
 func Compile(query Query) (*Matcher, error) {
-	m := &Matcher{lines: map[*Text][]contract.Line{}}
+	m := &Matcher{lines: map[*Text][]contract.Line{}, narrowed: map[string]*Matcher{}}
 	flags := "(?mi)"
 	if query.ExactCase {
 		flags = "(?m)"
@@ -52,6 +56,7 @@ func Compile(query Query) (*Matcher, error) {
 		root = And(Term(OpRef, "HEAD"), root)
 	}
 	m.root, err = m.compile(root, flags, true)
+	m.shown = m.positive
 	return m, err
 }
 
@@ -147,8 +152,10 @@ func (c *compiled) eval(term func(*compiled) truth) truth {
 }
 
 // Matches reports whether the whole query holds at this location.
-func (m *Matcher) Matches(doc Doc) bool {
-	return m.root.eval(func(term *compiled) truth { return truthOf(term.holds(doc)) }) == yes
+func (m *Matcher) Matches(doc Doc) bool { return m.root.matches(doc) }
+
+func (c *compiled) matches(doc Doc) bool {
+	return c.eval(func(term *compiled) truth { return truthOf(term.holds(doc)) }) == yes
 }
 
 // Admits reports whether the query's repo:, org: and ref: terms leave a default branch or a ref a chance.

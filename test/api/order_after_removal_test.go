@@ -1,0 +1,47 @@
+//go:build integration
+
+package api_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+func TestOrderAfterARemoval(t *testing.T) {
+	inWorlds(t, map[string]func(*world){"a right that has ended shapes only the searches that had begun": lostRightShapesNoNewQuery})
+}
+
+func lostRightShapesNoNewQuery(w *world) {
+	readers := []string{"user:" + w.owner}
+	w.put("lib", contract.Settings{Public: true})
+	w.push("lib", files{"lib.py": "x = 1\n", "tests/__init__.py": "# " + w.owner + "\n"})
+	w.put("plans", contract.Settings{Readers: readers})
+	w.push("plans", files{"secret/__init__.py": "# " + w.owner + "\n"})
+	ask := func(snapshot, cursor string) (path string, page api.SearchResponse) {
+		request := api.SearchRequest{Query: w.expand("repo:@/lib OR (org:@ path:secret)"), Limit: 1, TimeoutMS: 10_000, Snapshot: snapshot, Cursor: cursor}
+		body, err := w.user.JSON(w.Context(), http.MethodPost, "/api/v1/search", request)
+		require.NoError(w, err)
+		require.NoError(w, json.Unmarshal(body, &page))
+		require.Len(w, page.Results, 1)
+		locations := page.Results[0].Locations
+		return locations[len(locations)-1].Path, page
+	}
+	path, before := ask("", "")
+	require.Equal(w, "tests/__init__.py", path, "its private copy is no test")
+
+	w.patch("plans", contract.Patch{"readers": []string{}})
+	path, _ = ask("", before.Cursor)
+	require.Equal(w, "lib.py", path, "a search that had begun keeps its order")
+	path, after := ask(before.Snapshot, "")
+	require.Equal(w, "lib.py", path, "the order tells that the private path fits the query")
+
+	w.patch("plans", contract.Patch{"readers": readers})
+	path, _ = ask("", after.Cursor)
+	require.Equal(w, "tests/__init__.py", path, "the right's return moves nothing between pages")
+}
