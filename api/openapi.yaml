@@ -686,7 +686,7 @@ components:
     Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     Reasons:
       type: array
-      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged]}
+      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, access_lost]}
     Damaged:
       type: array
       description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.

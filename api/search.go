@@ -43,6 +43,8 @@ const (
 	ReasonOversizedFiles = "oversized_files"
 	// ReasonDamaged means that repositories in scope have lost data, and are left out until a full push.
 	ReasonDamaged = "damaged"
+	// ReasonAccessLost means that an export left out matches of a repository that was deleted, or closed to the caller, while it ran.
+	ReasonAccessLost = "access_lost"
 )
 
 // MaxDamaged is the most names that a list of damaged repositories holds.

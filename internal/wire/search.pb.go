@@ -2758,7 +2758,9 @@ type ExportCursor struct {
 	// It shows that a gateway admitted this query, at this epoch and at the time in began.
 	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The cluster's Splits.switched at the first request. The runs are of the shards that served then.
-	Switched      uint32 `protobuf:"varint,10,opt,name=switched,proto3" json:"switched,omitempty"`
+	Switched uint32 `protobuf:"varint,10,opt,name=switched,proto3" json:"switched,omitempty"`
+	// Some earlier request left out the matches of a repository that its caller had just lost.
+	AccessLost    bool `protobuf:"varint,550,opt,name=access_lost,json=accessLost,proto3" json:"access_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2840,6 +2842,13 @@ func (x *ExportCursor) GetSwitched() uint32 {
 		return x.Switched
 	}
 	return 0
+}
+
+func (x *ExportCursor) GetAccessLost() bool {
+	if x != nil {
+		return x.AccessLost
+	}
+	return false
 }
 
 // ExportPlace is how far an export has got in a run of shards.
@@ -3184,7 +3193,7 @@ const file_search_proto_rawDesc = "" +
 	"\x04hash\x18x \x01(\x06R\x04hash\x12\x1b\n" +
 	"\tranked_at\x18y \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x121\n" +
-	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\"\xe3\x01\n" +
+	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\"\x85\x02\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
@@ -3193,7 +3202,9 @@ const file_search_proto_rawDesc = "" +
 	"\x05found\x18\x05 \x01(\bR\x05found\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1a\n" +
 	"\bswitched\x18\n" +
-	" \x01(\rR\bswitched\"u\n" +
+	" \x01(\rR\bswitched\x12 \n" +
+	"\vaccess_lost\x18\xa6\x04 \x01(\bR\n" +
+	"accessLost\"u\n" +
 	"\vExportPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\"\n" +
 	"\x06partly\x18\x02 \x01(\v2\n" +

@@ -2637,6 +2637,18 @@ func (m *ExportCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccessLost {
+		i--
+		if m.AccessLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Switched != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Switched))
 		i--
@@ -3792,6 +3804,9 @@ func (m *ExportCursor) SizeVT() (n int) {
 	}
 	if m.Switched != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Switched))
+	}
+	if m.AccessLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10755,6 +10770,26 @@ func (m *ExportCursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccessLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,8 @@
 
 **Fix.** The gateway's buffer knows whose lines it holds, and drops those. It also counts the lines for `files`. Only a line whose beginning has gone out, which takes one of over 128 KiB, still ends the export.
 
+Dropping was wrong too, as a model that tested the clients then showed: an export had 7 of a deleted repository's 20 files, and called itself complete. Any drop now gives the reason `access_lost`, which a cursor carries on.
+
 **Tests.** `TestAnExportThatLosesARepositoryGoesOnWithoutIt` forces the order. `TestDroppedLinesLeaveTheOthersOfAnExportWhole`.
 
 **Cost.** One copy of the buffer for each loss.

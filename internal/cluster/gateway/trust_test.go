@@ -140,6 +140,7 @@ func TestAnExportThatLosesARepositoryGoesOnWithoutIt(t *testing.T) {
 		closing := as[api.ExportDone](c, reply{body: []byte(rest)})
 		require.True(t, closing.Done, rest)
 		require.Equal(t, 1, closing.Files)
+		require.Equal(t, []string{api.ReasonAccessLost}, closing.PartialReasons)
 	}
 }
 

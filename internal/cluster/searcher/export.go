@@ -50,14 +50,15 @@ type export struct {
 	*job
 	deadline time.Time
 
-	// writing guards out, lines, unpaid and state.Found. It is held from a line's beginning to its end.
+	// writing guards out, lines, unpaid and hasWritten. It is held from a line's beginning to its end.
 	writing sync.Mutex
 	out     ExportOutput
 	lines   []api.Line // scratch space
 	// unpaid is the bytes written since the caller was last charged for writing.
-	unpaid int
+	unpaid     int
+	hasWritten bool
 
-	// mu guards gaps.
+	// mu guards gaps and state.AccessLost.
 	mu sync.Mutex
 	// Each of state's places belongs to the worker of its run of shards.
 	state *wire.ExportCursor
@@ -100,7 +101,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	defer unpin()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
-	out.DropLost(func(repos *roaring.Bitmap) (*roaring.Bitmap, error) { return j.lostRepos(request, repos) })
+	out.DropLost(func(repos *roaring.Bitmap) (*roaring.Bitmap, error) { return e.noteLost(request, repos) })
 	if req.Cursor == "" {
 		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
 		if err := e.checkAffordable(ctx); err != nil {
@@ -147,8 +148,14 @@ func (e *export) drainAll(ctx context.Context) error {
 
 // close returns the closing line. If there is more, it keeps the snapshot for the next request.
 func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
+	if e.hasWritten {
+		e.state.Found = true
+		if err := e.out.Flush(); err != nil { // It may find that a repository is lost.
+			return nil, err
+		}
+	}
 	more := slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
-	done = e.closing(reason{api.ReasonBudget, more})
+	done = e.closing(reason{api.ReasonBudget, more}, reason{api.ReasonAccessLost, e.state.AccessLost})
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
 		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -65,6 +66,38 @@ func (e *export) describeReadable(ctx context.Context, files []*wire.File) (map[
 	return e.describe(ctx, files)
 }
 
+// dropLost takes from some files the locations that the caller can no longer read.
+func (e *export) dropLost(ctx context.Context, files []*wire.File) error {
+	repos := roaring.New()
+	for _, file := range files {
+		for _, location := range file.Locations {
+			repos.Add(location.Repo)
+		}
+	}
+	if repos.IsEmpty() {
+		return nil
+	}
+	lost, err := e.noteLost(ctx, repos)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
+	}
+	return nil
+}
+
+// noteLost is lostRepos for repositories whose matches are about to be sent. So any that it returns makes the export partial.
+func (e *export) noteLost(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bitmap, error) {
+	lost, err := e.lostRepos(ctx, repos)
+	if err == nil && !lost.IsEmpty() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.state.AccessLost = true
+	}
+	return lost, err
+}
+
 // writeHit writes a line for each of a file's locations that no earlier request gave.
 func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*wire.RepoName, place *wire.ExportPlace) (err error) {
 	file := hit.File
@@ -121,7 +154,7 @@ func (e *export) writeLine(ctx context.Context, repo uint32, line *api.ExportFil
 	e.out.BeginFile(repo, line)
 	whole, err := e.writePieces(ctx, piece)
 	line.MoreLines = !whole
-	e.state.Found = true
+	e.hasWritten = true
 	e.moved.Store(true)
 	return cmp.Or(err, e.out.EndFile(line))
 }

@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -54,25 +53,4 @@ func (j *job) checkStillReadable(ctx context.Context, repos *roaring.Bitmap) err
 func (s *Searcher) CheckStillReadable(ctx context.Context, who *wire.Credentials, snapshot uint64, repo uint32) error {
 	j := &job{Searcher: s, caller: who, begin: &wire.BeginResponse{View: &wire.View{ContentEpoch: snapshot}}}
 	return j.checkStillReadable(ctx, roaring.BitmapOf(repo))
-}
-
-// dropLost takes from some files the locations that the caller can no longer read.
-func (j *job) dropLost(ctx context.Context, files []*wire.File) error {
-	repos := roaring.New()
-	for _, file := range files {
-		for _, location := range file.Locations {
-			repos.Add(location.Repo)
-		}
-	}
-	if repos.IsEmpty() {
-		return nil
-	}
-	lost, err := j.lostRepos(ctx, repos)
-	if err != nil {
-		return err
-	}
-	for _, file := range files {
-		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
-	}
-	return nil
 }

@@ -127,6 +127,7 @@ func (w *walk) form(p page) {
 		"limit doesn't go with a full page":      len(files) > w.limit || a.Has(contract.ReasonLimit) && !full,
 		"the page goes on long after it is full": a.Bytes > 2*contract.FullPageBytes+1<<20,
 		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(files, atBound),
+		"access_lost is given and none was":      a.Has(contract.ReasonAccessLost) && !w.exportMayHaveLostAccess(),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
 		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
 	} {
@@ -134,6 +135,13 @@ func (w *walk) form(p page) {
 			w.broke(RuleForm, "%s: %d results with %+v", complaint, len(a.Results), a.Coverage)
 		}
 	}
+}
+
+// exportMayHaveLostAccess reports whether some repository in its scope may have been readable for only a part of an export.
+func (w *walk) exportMayHaveLostAccess() bool {
+	return w.Export && slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
+		return w.admits(repo) != impossible && w.canRead(w.User, repo, w.whole) == possible
+	})
 }
 
 // coverage checks the fields that pages, exports and counts share.

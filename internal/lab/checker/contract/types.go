@@ -15,13 +15,14 @@ import (
 
 // The reasons for which an answer may be partial.
 const (
-	ReasonLimit     = "limit"
-	ReasonLines     = "lines"
-	ReasonLocations = "locations"
-	ReasonMissing   = "shards_missing"
-	ReasonBudget    = "budget"
-	ReasonOversized = "oversized_files"
-	ReasonDamaged   = "damaged"
+	ReasonLimit      = "limit"
+	ReasonLines      = "lines"
+	ReasonLocations  = "locations"
+	ReasonMissing    = "shards_missing"
+	ReasonBudget     = "budget"
+	ReasonOversized  = "oversized_files"
+	ReasonDamaged    = "damaged"
+	ReasonAccessLost = "access_lost"
 )
 
 // Refusal is an answer with any status but 200.
