@@ -226,7 +226,7 @@ func requireNoFailure(t testing.TB, report *checker.Report) {
 		require.Regexp(t, `: (forbidden|not_found|not_indexed|unauthenticated|changed|base_mismatch|missing_blobs)$|^file: invalid_request$`, kind, tally.Example)
 	}
 	for reason := range report.Partial {
-		require.Contains(t, []string{"limit", "lines", "locations", "budget"}, reason)
+		require.Contains(t, []string{"limit", "lines", "locations", "budget", "access_lost"}, reason)
 	}
 }
 
