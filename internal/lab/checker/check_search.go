@@ -139,7 +139,10 @@ func (w *walk) form(p page) {
 
 // exportMayHaveLostAccess reports whether some repository in its scope may have been readable for only a part of an export.
 func (w *walk) exportMayHaveLostAccess() bool {
-	return w.Export && slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
+	if !w.Export {
+		return false
+	}
+	return w.MayLoseData || slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
 		return w.admits(repo) != impossible && w.canRead(w.User, repo, w.whole) == possible
 	})
 }

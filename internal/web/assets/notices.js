@@ -58,7 +58,7 @@ export function refusalNotice(error, { retry = retryView, title, serversHint } =
 
 // What these leave out is a click away.
 const pagingReasons = ["limit", "lines", "locations"];
-const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged"];
+const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged", "access_lost"];
 
 /**
  * The reasons why matches may be missing for good. One that the page doesn't know is among them.
@@ -83,6 +83,7 @@ export function coverageNotices(answer, job, again) {
         "Part of the index is out of reach, so matches are missing. Those that were found are right. ", againButton()),
     stopped && notice("warning", `The ${job} stopped early`, "Some matches may be missing. ", hint, suggestionLink(suggestion)),
     gaps.includes("damaged") && damageNotice(answer.damaged ?? [], answer.damaged_repos),
+    gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the export ran. ", againButton()),
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
     oversized > 0 && notice("info", `${count(oversized, "file is", "files are")} too large to search`, "A file over 100 MiB is found by its path only, and symbol: finds only the first 262,144 definitions of a file."),
