@@ -22,7 +22,6 @@ So the limit is on a price, in which only public files share anything. [Blurring
 
 ## What remains
 
-- A new leader doesn't know the promises of the last. Pushes that are pending just then can take the room twice.
 - A large push counts twice for some seconds, once as promised and once as reported. Near the limit, others then get `unavailable` and try again.
-- Owners have no quotas, so one pusher can use up everyone's room. The alert is the defence.
-- Processes that are started one by one each assume that the machine's memory is theirs, unless they are given `--table-mib`.
+
+Three holes were closed later: [named blobs](bugs/named-blobs-passed-the-room-for-files.md), [one owner](bugs/one-owner-used-up-the-room-for-files.md), and [new leaders and shared machines](bugs/the-room-for-files-was-given-twice.md).

@@ -56,6 +56,10 @@ func shardCommand() *cobra.Command {
 			config.Catalog = catalogclient.New(p.Pool, catalogs)
 			disk.LimitCache(int64(cacheMiB) << 20)
 			config.TableLimit = uint64(cmp.Or(tableMiB, defaultTableMiB(1))) << 20
+			if tableMiB == 0 {
+				memory, _ := headroom.ReadMemory()
+				config.MachineTableLimit = uint64(memory.Machine * tablePercent / 100)
+			}
 			n := node.New(config)
 			n.Register(p.Server)
 			if math.Round(config.Cores) <= 1 {
@@ -87,12 +91,13 @@ func addTableFlag(flags *pflag.FlagSet, mib *uint32) {
 	flags.Uint32Var(mib, "table-mib", 0, "the memory, in `MiB`, that each shard process's tables of files may take before pushes are refused (default: 40% of its share)")
 }
 
-// defaultTableMiB is for each of so many processes that share the memory. A merge needs as much again,
-// and the rest is for searches and indexing. It is zero on a system that doesn't say what it has.
+// tablePercent of the memory is for tables. A merge needs as much again, and the rest is for searches and indexing.
+const tablePercent = 40
+
+// defaultTableMiB is for each of so many processes that share the memory. It is zero on a system that doesn't say what it has.
 func defaultTableMiB(siblings int) uint32 {
-	const percent = 40
 	memory, _ := headroom.ReadMemory()
-	return uint32(memory.Limit * percent / 100 / int64(siblings) >> 20)
+	return uint32(memory.Limit * tablePercent / 100 / int64(siblings) >> 20)
 }
 
 // mostWeight leaves room for any unit, such as MiB of memory, within what a float32 counts exactly.

@@ -309,7 +309,9 @@ type Briefing struct {
 	// A shard process to copy the access table from, to spare the catalogs.
 	TableSource string `protobuf:"bytes,4,opt,name=table_source,json=tableSource,proto3" json:"table_source,omitempty"`
 	// How many shard processes there are, which sets the tick.
-	Processes     uint32 `protobuf:"varint,5,opt,name=processes,proto3" json:"processes,omitempty"`
+	Processes uint32 `protobuf:"varint,5,opt,name=processes,proto3" json:"processes,omitempty"`
+	// How many of them are up on this one's machine.
+	OnMachine     uint32 `protobuf:"varint,560,opt,name=on_machine,json=onMachine,proto3" json:"on_machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Briefing) GetProcesses() uint32 {
 	return 0
 }
 
+func (x *Briefing) GetOnMachine() uint32 {
+	if x != nil {
+		return x.OnMachine
+	}
+	return 0
+}
+
 var File_feeder_proto protoreflect.FileDescriptor
 
 const file_feeder_proto_rawDesc = "" +
@@ -401,7 +410,7 @@ const file_feeder_proto_rawDesc = "" +
 	"\rSliceResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
 	"\adamaged\x18\x02 \x01(\bR\adamaged\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xb4\x01\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xd4\x01\n" +
 	"\bBriefing\x120\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x10.spur.AssignmentR\n" +
@@ -409,7 +418,9 @@ const file_feeder_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x18\n" +
 	"\afeeders\x18\x03 \x03(\tR\afeeders\x12!\n" +
 	"\ftable_source\x18\x04 \x01(\tR\vtableSource\x12\x1c\n" +
-	"\tprocesses\x18\x05 \x01(\rR\tprocesses2\x9a\x01\n" +
+	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
+	"\n" +
+	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine2\x9a\x01\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +

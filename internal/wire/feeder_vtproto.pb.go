@@ -308,6 +308,13 @@ func (m *Briefing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnMachine != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnMachine))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Processes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Processes))
 		i--
@@ -465,6 +472,9 @@ func (m *Briefing) SizeVT() (n int) {
 	}
 	if m.Processes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Processes))
+	}
+	if m.OnMachine != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OnMachine))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1190,6 +1200,25 @@ func (m *Briefing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Processes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnMachine", wireType)
+			}
+			m.OnMachine = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnMachine |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

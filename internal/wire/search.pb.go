@@ -2322,7 +2322,9 @@ type Found struct {
 	// Only if a text was asked for: the id stands for a file that was too large to store.
 	Oversized bool `protobuf:"varint,31,opt,name=oversized,proto3" json:"oversized,omitempty"`
 	// The store may lack it until the shard has taken new checkpoints, so no push may rely on it yet.
-	Unstored      bool `protobuf:"varint,32,opt,name=unstored,proto3" json:"unstored,omitempty"`
+	Unstored bool `protobuf:"varint,32,opt,name=unstored,proto3" json:"unstored,omitempty"`
+	// Its bytes before decoding.
+	Size          uint32 `protobuf:"varint,560,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2404,6 +2406,13 @@ func (x *Found) GetUnstored() bool {
 		return x.Unstored
 	}
 	return false
+}
+
+func (x *Found) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // DigestRequest asks what shards hold of the repositories with ids in [first, last].
@@ -3156,7 +3165,7 @@ const file_search_proto_rawDesc = "" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12!\n" +
 	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\x12\x1e\n" +
 	"\x04work\x18\x0e \x01(\v2\n" +
-	".spur.WorkR\x04work\"\xab\x01\n" +
+	".spur.WorkR\x04work\"\xc0\x01\n" +
 	"\x05Found\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
@@ -3164,7 +3173,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04more\x18\x1e \x01(\bR\x04more\x12\x14\n" +
 	"\x05lossy\x18\x04 \x01(\bR\x05lossy\x12\x1c\n" +
 	"\toversized\x18\x1f \x01(\bR\toversized\x12\x1a\n" +
-	"\bunstored\x18  \x01(\bR\bunstored\"\x95\x01\n" +
+	"\bunstored\x18  \x01(\bR\bunstored\x12\x13\n" +
+	"\x04size\x18\xb0\x04 \x01(\rR\x04size\"\x95\x01\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x14\n" +

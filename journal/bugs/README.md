@@ -116,13 +116,16 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
+- [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)
 - [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
 - [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
+- [One owner could use up the room for files](one-owner-used-up-the-room-for-files.md)
 - [One search of a large file took half a gigabyte of a shard process](one-search-took-half-a-gigabyte.md)
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
+- [The room for files was given away twice](the-room-for-files-was-given-twice.md)
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)
 - [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
 - [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)

@@ -3,9 +3,6 @@
 package api_test
 
 import (
-	"context"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,21 +51,4 @@ func TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered(t *testing.T) 
 			require.Equal(t, w.name(first), w.search("needle").Results[0].Locations[0].Repo)
 		}
 	}
-}
-
-func TestOneOwnerLeavesRoomForTheFilesOfOthers(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "one pusher can use up the room for files, and then everyone's pushes are refused")
-	w := loneWorld(t, "--table-mib", "1")
-	push := func(repo string, count int) error {
-		return errorOf(w.admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "c", Full: true, Files: numbered(count, repo).list()}))
-	}
-	harness.Eventually(t, "the first owner is refused", func(context.Context) error {
-		err := push(unique("greedy/r"), 1500)
-		if err != nil && strings.Contains(err.Error(), "the shards lack the memory") {
-			return nil
-		}
-		return fmt.Errorf("the last push gave %v", err) //nolint:errorlint // It may be nil.
-	})
-	require.NoError(t, push("other/r", 1600))
 }

@@ -13,7 +13,11 @@ import (
 )
 
 // Memory is the bytes that a process may use, and how many of them are free or hold only the kernel's cache of files.
-type Memory struct{ Limit, Spare int64 }
+type Memory struct {
+	Limit, Spare int64
+	// Machine is all that the machine has.
+	Machine int64
+}
 
 // cgroupFiles names what one version of cgroups says of memory.
 type cgroupFiles struct {
@@ -40,7 +44,7 @@ func ReadMemory() (Memory, bool) {
 	if err != nil || info.MemAvailableBytes == nil || info.MemTotalBytes == nil {
 		return Memory{}, false
 	}
-	memory := Memory{Limit: int64(*info.MemTotalBytes), Spare: int64(*info.MemAvailableBytes)}
+	memory := Memory{Limit: int64(*info.MemTotalBytes), Spare: int64(*info.MemAvailableBytes), Machine: int64(*info.MemTotalBytes)}
 	self, err := proc.Self()
 	if err != nil {
 		return memory, true

@@ -11,6 +11,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -22,26 +24,38 @@ const (
 	reportedAfter = 5 * time.Second
 	// A process that has been silent for forgetTablesAfter limits no push. By then its replicas are built elsewhere.
 	forgetTablesAfter = 10 * time.Minute
+	// A push that adds more than smallGrowth to a shard waits for a new leader to learn how much room there is.
+	smallGrowth = 1 << 20
 )
 
 // tableRoom keeps pushes from filling a shard process's memory with the tables in which it has a row for each file.
 //
 // Processes report the room that they have left. A push says how much it may add, and is promised that from when it is
 // admitted until reports must include it. So many pushes at once can't each take the same room. Only the leader admits
-// pushes, and none of this is in the log: a new leader knows nothing of the pushes that are pending as it begins.
+// pushes. A new one finds the growth of those that are pending in their rows.
+//
+// An owner must leave room for others, in proportion to what it holds: see limits.TableBytesForOthers.
 //
 // The zero tableRoom is ready for use.
 type tableRoom struct {
 	mu        sync.Mutex
 	processes map[string]processRoom
 	promises  map[string]*promise // by the command's id
-	// promised is the sum of the promises. least is the least room of any process, and for each shard of any.
+	// inherited has the pending pushes that this leader didn't admit, by their sequence numbers.
+	inherited map[uint64]*promise
+	// promised is the sum of the promises. least is the least room of any process for any owner, and for each shard of any.
 	promised, least growth
 	reviewed        time.Time
 }
 
 // growth is bytes of tables: on all shards together, and on any one.
 type growth struct{ total, perShard uint64 }
+
+// roomFor returns what a push needs: its own growth, and what its owner must then leave to others.
+func roomFor(g *wire.TableGrowth) growth {
+	own := growth{g.GetTotal(), g.GetPerShard()}
+	return own.plus(growth{limits.TableBytesForOthers(own.total), limits.TableBytesForOthers(own.perShard)})
+}
 
 func (g growth) plus(other growth) growth {
 	return growth{g.total + other.total, g.perShard + other.perShard}
@@ -51,9 +65,26 @@ func (g growth) plus(other growth) growth {
 func (g growth) fitsIn(room growth) bool { return g.total <= room.total || g.perShard <= room.perShard }
 
 type processRoom struct {
-	room   growth
-	shards []uint32
-	heard  time.Time
+	bytes uint64
+	// forOthers is by owner.
+	forOthers map[uint32]uint64
+	shards    []uint32
+	heard     time.Time
+}
+
+// less returns the room beside some bytes that must stay free.
+func (p processRoom) less(free uint64) growth {
+	bytes := p.bytes - min(p.bytes, free)
+	return growth{bytes, bytes / uint64(len(p.shards))}
+}
+
+func (t *tableRoom) lowerLeast(p processRoom) {
+	var most uint64
+	for _, free := range p.forOthers {
+		most = max(most, free)
+	}
+	room := p.less(most)
+	t.least = growth{min(t.least.total, room.total), min(t.least.perShard, room.perShard)}
 }
 
 type promise struct {
@@ -81,13 +112,13 @@ func (t *tableRoom) note(now time.Time, report *wire.NodeReport) {
 	if t.processes == nil {
 		t.processes = map[string]processRoom{}
 	}
-	room := growth{*report.TableRoom, *report.TableRoom / uint64(len(shards))}
-	t.processes[report.Node.Name] = processRoom{room, shards, now}
-	t.least = growth{min(t.least.total, room.total), min(t.least.perShard, room.perShard)}
+	p := processRoom{*report.TableRoom, report.TableRoomForOthers, shards, now}
+	t.processes[report.Node.Name] = p
+	t.lowerLeast(p)
 }
 
 // admit promises a command its growth, unless it refuses it. The caller must then call settle. A retry of a command gets no second promise.
-func (t *tableRoom) admit(now time.Time, id []byte, wanted growth, touched func() *roaring.Bitmap) *wire.Refusal {
+func (t *tableRoom) admit(now time.Time, id []byte, owner uint32, wanted growth, touched func() *roaring.Bitmap) *wire.Refusal {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.promises[string(id)]; p != nil {
@@ -96,13 +127,13 @@ func (t *tableRoom) admit(now time.Time, id []byte, wanted growth, touched func(
 	}
 	if all := t.promised.plus(wanted); !all.fitsIn(t.least) {
 		shards := touched()
-		if !t.hasRoom(wanted, shards) {
+		if !t.hasRoom(owner, wanted, shards) {
 			return &wire.Refusal{
-				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files",
+				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files of this owner",
 				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",
 			}
 		}
-		if !t.hasRoom(all, shards) {
+		if !t.hasRoom(owner, all, shards) {
 			return &wire.Refusal{
 				Code: api.CodeUnavailable, Message: "the shards may lack the memory for this push's files, beside those that they are indexing",
 				Hint: "Nothing has changed. Try again in a minute.",
@@ -117,9 +148,9 @@ func (t *tableRoom) admit(now time.Time, id []byte, wanted growth, touched func(
 	return nil
 }
 
-func (t *tableRoom) hasRoom(wanted growth, touched *roaring.Bitmap) bool {
+func (t *tableRoom) hasRoom(owner uint32, wanted growth, touched *roaring.Bitmap) bool {
 	for _, p := range t.processes {
-		if !wanted.fitsIn(p.room) && slices.ContainsFunc(p.shards, touched.Contains) {
+		if !wanted.fitsIn(p.less(p.forOthers[owner])) && slices.ContainsFunc(p.shards, touched.Contains) {
 			return false
 		}
 	}
@@ -164,10 +195,56 @@ func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 		}
 		t.promised = t.promised.plus(p.growth)
 	}
+	t.reviewInherited(now, pending)
 	maps.DeleteFunc(t.processes, func(_ string, p processRoom) bool { return now.Sub(p.heard) >= forgetTablesAfter })
 	t.least = growth{math.MaxUint64, math.MaxUint64}
 	for _, p := range t.processes {
-		t.least = growth{min(t.least.total, p.room.total), min(t.least.perShard, p.room.perShard)}
+		t.lowerLeast(p)
+	}
+}
+
+// reviewInherited adds to promised the pushes that have no promise of this leader's.
+func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.Pending) {
+	type pushName struct {
+		repo   uint32
+		number uint64
+	}
+	admitted := make(map[pushName]bool, len(t.promises))
+	for _, p := range t.promises {
+		admitted[pushName{p.repo, p.number}] = true
+	}
+	if t.inherited == nil {
+		t.inherited = map[uint64]*promise{}
+	}
+	for repo, queue := range pending {
+		for _, push := range queue {
+			if !admitted[pushName{repo, push.Commit.Number}] {
+				t.inherited[push.Push.Seq] = &promise{growth: roomFor(push.Growth), repo: repo, number: push.Commit.Number, lastPending: now}
+			}
+		}
+	}
+	for seq, p := range t.inherited {
+		// One of its own may have been pending a moment before it was settled.
+		if admitted[pushName{p.repo, p.number}] || now.Sub(p.lastPending) >= reportedAfter {
+			delete(t.inherited, seq)
+			continue
+		}
+		t.promised = t.promised.plus(p.growth)
+	}
+}
+
+// awaitReports returns once every process has reported to this leader or is down, which takes a few seconds at most.
+func (r *replica) awaitReports(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reportedAfter)
+	defer cancel()
+	for ctx.Err() == nil {
+		r.mu.Lock()
+		hasHeard := r.leader.HasHeardAll()
+		r.mu.Unlock()
+		if hasHeard {
+			return
+		}
+		wait.Sleep(ctx, tick)
 	}
 }
 
@@ -183,17 +260,28 @@ func (r *replica) reviewTables(now time.Time) {
 
 // submitWithinTables queues a command, unless it is a push that shards have no room for.
 func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (result *wire.Result, err error) {
-	wanted := growth{cmd.Growth.GetTotal(), cmd.Growth.GetPerShard()}
+	wanted := roomFor(cmd.Growth)
 	cmd.Growth = nil
 	if wanted.total == 0 {
 		return r.queue.submit(ctx, cmd)
 	}
+	if wanted.perShard > smallGrowth {
+		r.awaitReports(ctx)
+	}
 	r.reviewTables(time.Now())
+	var owner uint32
+	err = r.read(func(v *state.View) error {
+		owner = v.IDOfOwnerOf(cmd.GetAccept().GetName())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	touched := func() *roaring.Bitmap {
 		sliced, _ := wire.DecodeBitmap(cmd.GetAccept().GetShards()) // The fold refuses a push if this fails.
 		return r.state.Meta().Cluster.Live().Overlapping(sliced)
 	}
-	if refusal := r.tables.admit(time.Now(), cmd.Id, wanted, touched); refusal != nil {
+	if refusal := r.tables.admit(time.Now(), cmd.Id, owner, wanted, touched); refusal != nil {
 		if landed, err := r.earlierResult(cmd.Id); err == nil { // An earlier leader took it.
 			return landed, nil
 		}

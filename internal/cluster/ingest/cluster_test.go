@@ -33,6 +33,9 @@ const testShards = 16
 // accepted push from its stored bundles, and fails the test unless every
 // operation is exact and every added blob has content.
 type cluster struct {
+	// blobSize is what lookups say of every blob.
+	blobSize uint32
+
 	*Ingester
 	*memstore.Store
 	t testing.TB
@@ -123,7 +126,7 @@ func (c *cluster) live() map[blob.ID]*wire.Found {
 	live := map[blob.ID]*wire.Found{}
 	for _, repo := range c.repos {
 		for _, id := range repo.files {
-			live[id] = nil
+			live[id] = &wire.Found{Size: c.blobSize}
 		}
 	}
 	return live

@@ -24,6 +24,11 @@ func (g *tableGrowth) add(f file) {
 	g.count(f.Blob, limits.TableBytesToAdd(len(f.Path), len(f.content)))
 }
 
+// addText is for the copies of a blob that a push only names.
+func (g *tableGrowth) addText(id blob.ID, size int32, copies int) {
+	g.count(id, uint64(copies)*limits.TableBytesOfText(int(size)))
+}
+
 func (g *tableGrowth) remove(old tree.Entry) {
 	g.count(old.Blob, limits.TableBytesToRemove(len(old.Path)))
 }

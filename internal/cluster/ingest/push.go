@@ -82,8 +82,8 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.Slicing()),
-		growth:     newTableGrowth(before.Cluster.Slicing()),
 	}
+	p.growth = p.references.growth
 	p.references.damaged = before.Damaged
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err

@@ -18,7 +18,16 @@ const lookupBatch = 16 << 10
 // storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
 const storedPoll = 500 * time.Millisecond
 
-// references checks that each blob that a push only names has content somewhere.
+// mostUnsized bounds the new paths of a push whose text goes unpaid for, because no shard knows its size yet. Past it, the push must bring the content.
+const mostUnsized = 64
+
+// These stand for a blob's size until that is known.
+const (
+	notAsked int32 = -1 - iota
+	asked
+)
+
+// references checks that each blob that a push only names has content somewhere, and charges for each copy's text.
 type references struct {
 	blobs Blobs
 	at    wire.Point
@@ -29,8 +38,12 @@ type references struct {
 	// damaged says that the repository may have lost the content at any path.
 	damaged bool
 
-	// known holds the blobs that need no lookup, or no second one.
-	known   map[blob.ID]struct{}
+	growth *tableGrowth
+
+	// known holds the sizes of the blobs that the push has met.
+	known map[blob.ID]int32
+	// unsized counts the new copies of those whose size isn't known yet.
+	unsized map[blob.ID]copies
 	queue   []named
 	missing []string
 	// unstored holds those that are searchable, and that the store may lack just after a loss.
@@ -46,14 +59,23 @@ type named struct {
 	// old location is live until the new one is born, and the blob is there though no shard can say so yet.
 	// It is still looked up, so that the push waits if the store may lack it.
 	atPath bool
+	// onlyForSize says that the blob is at a path that this push leaves alone. That location outlives the
+	// push's publication, since only a later push can remove it, so the blob can't be collected in between.
+	onlyForSize bool
 }
+
+// copies counts the files that a push adds with one blob.
+type copies struct{ all, atNewPaths int }
 
 func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 	var blobs Blobs = in.lookups
 	if sender.refills {
 		blobs = anyReplica(in.cfg.FindAnywhere)
 	}
-	return &references{blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at, known: map[blob.ID]struct{}{}}
+	return &references{
+		blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at,
+		growth: newTableGrowth(at.Cluster.Slicing()), known: map[blob.ID]int32{}, unsized: map[blob.ID]copies{},
+	}
 }
 
 // note takes a file that the push puts in its tree. A repeat stores nothing, so it needs no content.
@@ -62,24 +84,46 @@ func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 func (r *references) note(ctx context.Context, f file, repeat bool) {
 	switch {
 	case f.Oversized: // Its id stands for no content, so no other path may name it.
-	case !f.reference, r.mayLookUp && (f.unchanged || repeat):
-		r.have(f.Blob)
+	case !f.reference:
+		r.learnSize(f.Blob, int32(len(f.content)))
+	case r.mayLookUp && (f.unchanged || repeat):
+		if _, isKnown := r.known[f.Blob]; !isKnown {
+			r.known[f.Blob] = notAsked
+		}
 	default:
+		r.chargeCopy(f)
 		r.need(ctx, named{id: f.Blob, atPath: f.sameBlob && r.mayLookUp && !r.damaged})
 	}
 }
 
-// have notes a blob whose content is in a bundle, or at a path that this push
-// leaves alone. That location outlives the push's publication, since only a
-// later push can remove it, so the blob can't be collected in between.
-func (r *references) have(id blob.ID) { r.known[id] = struct{}{} }
+// chargeCopy pays for the text of a file that names its blob, now or once the size is known.
+func (r *references) chargeCopy(f file) {
+	size, isKnown := r.known[f.Blob]
+	switch {
+	case f.unchanged:
+	case isKnown && size >= 0:
+		r.growth.addText(f.Blob, size, 1)
+	default:
+		waiting := r.unsized[f.Blob]
+		r.unsized[f.Blob] = copies{waiting.all + 1, waiting.atNewPaths + count(!f.sameBlob)}
+	}
+}
+
+func (r *references) learnSize(id blob.ID, size int32) {
+	r.known[id] = size
+	if waiting, isAwaited := r.unsized[id]; isAwaited {
+		r.growth.addText(id, size, waiting.all)
+		delete(r.unsized, id)
+	}
+}
 
 // need notes a blob that must be known by now, at its path or searchable.
 func (r *references) need(ctx context.Context, n named) {
-	if _, ok := r.known[n.id]; ok {
+	size, isKnown := r.known[n.id]
+	if isKnown && size != notAsked {
 		return
 	}
-	r.have(n.id)
+	r.known[n.id], n.onlyForSize = asked, isKnown
 	r.queue = append(r.queue, n)
 	if len(r.queue) == lookupBatch {
 		r.lookUp(ctx)
@@ -100,19 +144,44 @@ func (r *references) lookUp(ctx context.Context) {
 		found, _ = r.blobs.Lookup(ctx, r.at, ids, false)
 	}
 	for _, n := range r.queue {
-		switch blob, ok := found[n.id]; {
+		blob, ok := found[n.id]
+		if ok {
+			r.learnSize(n.id, int32(blob.GetSize()))
+		}
+		if n.onlyForSize {
+			continue
+		}
+		r.reuseEpoch = r.at.Epoch
+		switch {
 		case !ok && !n.atPath, blob.GetUnstored() && !r.mayWait:
 			r.missing = append(r.missing, n.id.String())
 		case blob.GetUnstored():
 			r.unstored = append(r.unstored, n)
 		}
 	}
-	r.queue, r.reuseEpoch = nil, r.at.Epoch
+	r.queue = nil
+}
+
+// demandUnsized counts blobs as missing if too many new paths name them while no shard can say how large they are.
+func (r *references) demandUnsized() {
+	var ids []string
+	paths := 0
+	for id, waiting := range r.unsized {
+		if waiting.atNewPaths > 0 && len(ids) < api.MaxBlobList {
+			ids, paths = append(ids, id.String()), paths+waiting.atNewPaths
+		}
+	}
+	if paths > mostUnsized {
+		r.missing = ids
+	}
 }
 
 // finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.
 func (r *references) finish(ctx context.Context) error {
 	r.lookUp(ctx)
+	if len(r.missing) == 0 {
+		r.demandUnsized()
+	}
 	for began := time.Now(); len(r.unstored) > 0 && len(r.missing) == 0; {
 		if time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, storedPoll) {
 			return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly, or with the content that blobs/missing lists.",

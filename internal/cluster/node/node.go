@@ -65,6 +65,8 @@ type Config struct {
 	Cores float64
 	// TableLimit is the memory that its replicas' tables may take before pushes are refused. Zero sets no limit.
 	TableLimit uint64
+	// MachineTableLimit is the same for all of its machine's shard processes, which get equal parts. It counts only beside a TableLimit.
+	MachineTableLimit uint64
 }
 
 // Node is a shard process.
@@ -100,6 +102,8 @@ type Node struct {
 	assignment atomic.Pointer[wire.Assignment]
 	assigned   wait.Signal
 	briefing   atomic.Pointer[wire.Briefing]
+	// roomForOthers is as in its reports.
+	roomForOthers atomic.Pointer[map[uint32]uint64]
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
 	probe    sched.Probe
@@ -125,6 +129,7 @@ func New(config Config) *Node {
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.used = lru.New[usedSlice, []byte](2 * feeder.RememberedSlices) // They aren't staged in the order in which they came.
 	n.hosted.Store(&map[uint32]*host{})
+	n.roomForOthers.Store(&map[uint32]uint64{})
 	return n
 }
 
@@ -148,6 +153,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { n.report(ctx) })
+	background.Go(func() { n.keepOwnersWeighed(ctx) })
 	background.Go(func() { n.feeders.discover(ctx, n.emptyReport(), n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		f, err := n.loadTable(ctx)

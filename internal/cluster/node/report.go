@@ -86,6 +86,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 			}
 		}
 		report.TableRoom = n.tableRoom()
+		report.TableRoomForOthers = *n.roomForOthers.Load()
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

@@ -34,18 +34,35 @@ func blurredRoom(limit, used uint64) uint64 {
 	return limit - min(limit, used)
 }
 
+// tableLimit returns zero if there is none.
+func (n *Node) tableLimit() uint64 {
+	if n.MachineTableLimit == 0 {
+		return n.TableLimit
+	}
+	processes := max(1, n.briefing.Load().GetOnMachine())
+	return min(n.TableLimit, n.MachineTableLimit/uint64(processes))
+}
+
+func (n *Node) replicasTakingRoom() (replicas []*replica) {
+	for _, h := range *n.hosted.Load() {
+		if r := h.open.Load(); r != nil {
+			replicas = append(replicas, r)
+		}
+	}
+	return replicas
+}
+
 // tableRoom returns NodeReport.table_room.
 func (n *Node) tableRoom() *uint64 {
 	var used uint64
-	for _, h := range *n.hosted.Load() {
-		if r := h.open.Load(); r != nil {
-			used += r.engine.Stats().TableBytes
-		}
+	for _, r := range n.replicasTakingRoom() {
+		used += r.engine.Stats().TableBytes
 	}
+	limit := n.tableLimit()
 	tableBytes.Set(float64(used))
-	tableLimit.Set(float64(n.TableLimit))
-	if n.TableLimit == 0 {
+	tableLimit.Set(float64(limit))
+	if limit == 0 {
 		return nil
 	}
-	return new(blurredRoom(n.TableLimit, used))
+	return new(blurredRoom(limit, used))
 }

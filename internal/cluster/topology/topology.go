@@ -37,6 +37,8 @@ type Topology struct {
 	held map[string][]uint32
 	// tableSources has, for most processes of a large cluster, the address of one that has the access table sooner.
 	tableSources map[string]string
+	// onMachine counts each machine's processes that are up.
+	onMachine map[string]uint32
 }
 
 // New returns the topology of a map.
@@ -45,6 +47,12 @@ func New(m *wire.Map) *Topology {
 	for shard, nodes := range t.replicas.All() {
 		for _, node := range nodes {
 			t.held[node.Name] = append(t.held[node.Name], shard)
+		}
+	}
+	t.onMachine = map[string]uint32{}
+	for _, node := range m.Nodes {
+		if !node.Down {
+			t.onMachine[node.Machine]++
 		}
 	}
 	if len(m.Nodes) <= tableGroup {
@@ -112,6 +120,7 @@ func (t *Topology) Briefing(name string, feeders []string) *wire.Briefing {
 		return nil
 	}
 	b := &wire.Briefing{MapEpoch: t.layout.Epoch, Feeders: feeders, TableSource: t.tableSources[name], Processes: uint32(t.Processes())}
+	b.OnMachine = t.onMachine[t.nodes[name].Machine]
 	if t.replicas.Len() == 0 {
 		return b
 	}

@@ -1,6 +1,10 @@
 package locations
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/spur-search/spur/internal/index/access"
+)
 
 // SizeClass says roughly how much text a blob has: at most 2 KiB, doubled so many times.
 type SizeClass uint8
@@ -30,10 +34,27 @@ const (
 // Every other event pays for rows of its own, and the price is the same whatever content those have in common with any other.
 func (r *Run) Price() uint64 { return r.price }
 
+// PriceByOwner divides the price of the run's locations among their owners. The first call goes through all of them. The caller must not change the map.
+func (r *Run) PriceByOwner(ownerOf func(access.Word) uint32) map[uint32]uint64 {
+	if known := r.priceByOwner.Load(); known != nil {
+		return *known
+	}
+	prices := map[uint32]uint64{}
+	r.priceEvents(func(word access.Word, price int) { prices[ownerOf(word)] += uint64(price) })
+	delete(prices, 0) // Tombstones have none.
+	r.priceByOwner.Store(&prices)
+	return prices
+}
+
 // addUpPrice takes tables that may be damaged.
 func (r *Run) addUpPrice() uint64 {
 	// The other kinds have few rows, and those would tell of languages and extensions.
-	price := int(r.firstKeyRows[byLanguage]) * sizeOf[keyRow]()
+	sum := int(r.firstKeyRows[byLanguage]) * sizeOf[keyRow]()
+	r.priceEvents(func(_ access.Word, price int) { sum += price })
+	return uint64(sum)
+}
+
+func (r *Run) priceEvents(pay func(word access.Word, price int)) {
 	var newest eventRow
 	// These are the last whose rows have been paid for by a public location.
 	paidGroup, paidBlob := -1, -1
@@ -45,7 +66,7 @@ func (r *Run) addUpPrice() uint64 {
 			newest = e
 		}
 		group, shares := &r.groups[e.group], e.word.IsPublic() && newest.word.IsPublic()
-		price += e.price()
+		price := e.price()
 		if !shares || paidGroup != int(e.group) {
 			price += groupBytes + r.pathPrice(e.group)
 		}
@@ -55,8 +76,8 @@ func (r *Run) addUpPrice() uint64 {
 		if shares {
 			paidGroup, paidBlob = int(e.group), int(group.blob)
 		}
+		pay(e.word, price)
 	}
-	return uint64(price)
 }
 
 func (e eventRow) price() int {

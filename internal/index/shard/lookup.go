@@ -56,7 +56,7 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 				continue
 			}
 			one := &wire.Found{Blob: want.Blob, Binary: info.Flags&segment.Binary != 0, Lossy: info.Flags&segment.Lossy != 0}
-			one.Oversized = isStandIn(info)
+			one.Oversized, one.Size = isStandIn(info), info.RawSize
 			if req.Text {
 				one.Text, one.More, err = texts.Piece(ctx, c.Segment, doc, want, cmp.Or(int(req.MaxBytes), math.MaxInt))
 			}
@@ -93,4 +93,23 @@ func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err
 		return nil
 	})
 	return digests, err
+}
+
+// TableBytesByOwner divides Stats.TableBytes among the owners of the locations.
+func (s *Shard) TableBytesByOwner() (map[uint32]uint64, error) {
+	snap, err := s.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	held := map[uint32]uint64{}
+	err = locations.Guard(func() error {
+		for _, r := range snap.stack {
+			for owner, price := range r.PriceByOwner(s.table.Owner) {
+				held[owner] += price
+			}
+		}
+		return nil
+	})
+	return held, snap.stack.Diagnose(err)
 }

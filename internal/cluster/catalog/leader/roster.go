@@ -105,6 +105,16 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	}
 }
 
+// HasHeardAll reports whether, at the last decision of this term, every process had reported or was down.
+func (l *Leader) HasHeardAll() bool {
+	for _, n := range l.roster.nodes {
+		if n.isUnheard() {
+			return false
+		}
+	}
+	return l.roster.layout != nil
+}
+
 // silence is how long a node hasn't been heard in this term.
 func (s *survey) silence(n *node) time.Duration {
 	if n.heard.IsZero() {

@@ -81,8 +81,10 @@ func TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush(t *testing.T) {
 	s.since, s.listeningSince, s.lastFed, slower.heard = s.now, s.now, s.now, time.Time{}
 	s.findInSync()
 	require.Empty(t, s.publishable(pending))
+	require.False(t, s.HasHeardAll())
 
 	slower.heard = s.now
 	s.findInSync()
 	require.Len(t, s.publishable(pending), 1)
+	require.True(t, s.HasHeardAll())
 }

@@ -67,6 +67,9 @@ func (v *View) decodeBrief(value []byte) *wire.Repo {
 func (v *View) repoID(name string) uint32        { return readID(v.at(v.keyOfName(name), now)) }
 func (v *View) repoNamed(name string) *wire.Repo { return v.Repo(v.repoID(name), now) }
 
+// IDOfOwnerOf takes a repository's name. It returns 0 for a new owner.
+func (v *View) IDOfOwnerOf(repo string) uint32 { return v.ownerID(OwnerOf(repo)) }
+
 func (v *View) ownerID(owner string) uint32 {
 	value, _ := v.bytes(ownerKey(strings.ToLower(owner)))
 	return readID(value)

@@ -1,0 +1,11 @@
+# A push that named its blobs went 40 times past the room for files
+
+**How it showed.** A push of 6 MB named one text at 20,000 paths. The tables grew to 629 MiB under a limit of 16, and everyone's pushes were refused. A model that tested the write path found it.
+
+**Cause.** The gateway charged for the content in a line, and a line with `blob` has none.
+
+**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, over 64 new paths make the push bring the content. A change of attributes with no shard to ask still pays nothing for its text.
+
+**Test.** `TestEveryCopyOfANamedBlobPaysForItsText`.
+
+**Cost.** Four bytes of a gateway for each blob of a push, and a lookup for a copy of an unchanged file.
