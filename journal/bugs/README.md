@@ -88,6 +88,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
 - [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
 - [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
+- [Stored definitions of C++ and shell were wrong or missing](stored-definitions-were-wrong.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

@@ -40,7 +40,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
-		path := "testdata/v4-" + name + ".segment"
+		path := "testdata/v5-" + name + ".segment"
 		if *update {
 			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
@@ -56,10 +56,10 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 }
 
 // Earlier versions are read only to be indexed again.
-func TestSegmentsOfVersions2And3StillRead(t *testing.T) {
+func TestSegmentsOfVersions2To4StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
-	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed"} {
+	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed", "v4-small", "v4-indexed"} {
 		s, err := Open(disk.Local().Path("testdata/" + name + ".segment"))
 		require.NoError(t, err)
 		require.True(t, s.Outdated())

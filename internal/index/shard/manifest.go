@@ -47,7 +47,7 @@ type savedRun struct {
 }
 
 const (
-	manifestVersion = 2
+	manifestVersion = 3
 	// manifestHeader gives the version, and a CRC-32 that covers the JSON that follows.
 	manifestHeader = "spur-shard %d %08x\n"
 )

@@ -15,5 +15,6 @@ func TestASalvageOfAnEarlierReleasesFolderGivesItTodaysClasses(t *testing.T) {
 	require.False(t, loss.Locations)
 
 	w.shards[0] = salvaged
+	w.checkThroughUpgrade()
 	require.Equal(t, []string{"1:schema.sql"}, w.find("is:lfs", admin))
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v5, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v6, which must not exist")
 
 func listDir(t testing.TB, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
@@ -75,19 +75,29 @@ func TestStoredVersion3Opens(t *testing.T) {
 }
 
 func TestStoredVersions4And5Open(t *testing.T) {
-	if *writeFixture {
-		w := fixtureWorld(t)
-		require.NoError(t, os.CopyFS("testdata/v5", os.DirFS(w.checkpoint(w.shards[0]))))
-	}
 	for _, stored := range []string{"testdata/v4", "testdata/v5"} {
 		w := fixtureWorld(t)
 		w.openFixture(stored)
-		require.Zero(t, w.shards[0].Stats().OutdatedBytes)
-		for _, source := range fixtureQueries {
-			for _, caller := range []scan.Run{admin, member(1), {}} {
-				w.check(all(w.now(source)), caller)
-				w.check(all(view(source, 2, w.epoch())), caller)
-			}
+		w.checkThroughUpgrade()
+		w.checkFixture()
+	}
+}
+
+func TestAStoredFolderOfThisReleaseAnswersAtOnce(t *testing.T) {
+	w := fixtureWorld(t)
+	if *writeFixture {
+		require.NoError(t, os.CopyFS("testdata/v6", os.DirFS(w.checkpoint(w.shards[0]))))
+	}
+	w.openFixture("testdata/v6")
+	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
+	w.checkFixture()
+}
+
+func (w *world) checkFixture() {
+	for _, source := range fixtureQueries {
+		for _, caller := range []scan.Run{admin, member(1), {}} {
+			w.check(all(w.now(source)), caller)
+			w.check(all(view(source, 2, w.epoch())), caller)
 		}
 	}
 }

@@ -201,6 +201,7 @@ func earlierPointersWorld(t *testing.T) *world {
 func TestVersion4sPointersToGitLFSAreMarked(t *testing.T) {
 	w := earlierPointersWorld(t)
 	w.openStored("testdata/v4-pointers")
+	w.checkThroughUpgrade()
 	require.Equal(t, []string{"1:schema.sql"}, w.find("is:lfs", admin))
 	req := all(w.now("invoice_total path:schema.sql"))
 	req.CountOversized = true

@@ -58,7 +58,7 @@ func (l *lexer) pastString(i int, q quoting) int {
 		case q.interpolation != "" && l.hasAt(i, q.interpolation):
 			i = l.pastInterpolation(i+len(q.interpolation)) - 1
 		case c == '\\' && !q.raw:
-			i++
+			i = l.pastEscape(i) - 1
 		case c == '\n' && q.oneLine:
 			return i
 		case l.hasAt(i, q.closer):
@@ -232,8 +232,8 @@ func (l *lexer) pastSingleQuoted(i int) int {
 	q := quoting{closer: "'", oneLine: true}
 	switch l.grammar {
 	case C:
-		if l.classes[l.at(i-1)] == digit && l.at(i-2) != 'u' { // 1'000, but not u8'x'
-			return i + 1
+		if l.separatesDigits(i) {
+			return l.wordEnd(i + 1)
 		}
 	case Rust, Scala:
 		if l.at(i+1) != '\\' && l.at(i+1) < 0x80 && l.at(i+2) != '\'' { // a lifetime, a label or a symbol
@@ -256,6 +256,16 @@ func (l *lexer) pastSingleQuoted(i int) int {
 		q.oneLine, q.raw = false, l.at(i-1) != '$'
 	}
 	return l.pastString(i+1, q)
+}
+
+// separatesDigits reports whether a quote is within a number, as in 1'000 and 0xdead'beef.
+func (l *lexer) separatesDigits(quote int) bool {
+	const longestNumber = 256 // It has room for 128 bits, each after a separator.
+	start := quote
+	for quote-start < longestNumber && (l.isWordAt(start-1) || isAnyOf(l.at(start-1), '\'', '.') && l.isWordAt(start-2)) {
+		start--
+	}
+	return l.classes[l.at(start)] == digit && l.isWordAt(quote-1) && l.isWordAt(quote+1)
 }
 
 func (l *lexer) backquoteAt(i int) (kind byte, end int) {
@@ -320,6 +330,9 @@ func (l *lexer) hashAt(i int) (kind byte, end int) {
 }
 
 func (l *lexer) pastLineComment(i int) int {
+	if l.grammar == C {
+		return l.splicedLineEnd(i)
+	}
 	if l.grammar != PHP {
 		return l.lineEnd(i)
 	}
@@ -349,4 +362,21 @@ func (l *lexer) pastBlockComment(i int) int {
 		}
 	}
 	return i
+}
+
+// pastEscape returns the end of a backslash and the byte or the line end that it hides.
+func (l *lexer) pastEscape(backslash int) int {
+	if l.hasAt(backslash, "\\\r\n") {
+		return backslash + 3
+	}
+	return backslash + 2
+}
+
+// splicedLineEnd is lineEnd for C, where a backslash joins a line to the next.
+func (l *lexer) splicedLineEnd(i int) int {
+	end := l.lineEnd(i)
+	for end < len(l.text) && (l.at(end-1) == '\\' || l.at(end-1) == '\r' && l.at(end-2) == '\\') {
+		end = l.lineEnd(end + 1)
+	}
+	return end
 }

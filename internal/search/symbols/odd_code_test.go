@@ -30,7 +30,6 @@ func TestUsesInOddCode(t *testing.T) {
 }
 
 func TestADigitSeparatorHidesNoDefinition(t *testing.T) {
-	knownbug.Expect(t, "a digit separator before a hex letter hides the next definition")
 	var names []string
 	for _, symbol := range Outline(C, []byte("unsigned mask = g(0xdead'beef);\nint last() { return 2; }\n")) {
 		names = append(names, symbol.Name)

@@ -68,16 +68,13 @@ func (l *lexer) directiveEnd(i int) int {
 		case c == '\n':
 			return i
 		case c == '\\':
-			i += 2
+			i = l.pastEscape(i)
 		case c == '"' || c == '\'':
 			i = l.pastString(i+1, quoting{closer: delimiter(c), oneLine: true})
 		case c == '/' && l.at(i+1) == '*':
 			i = l.pastBlockComment(i)
 		case c == '/' && l.at(i+1) == '/':
-			i = l.lineEnd(i)
-			if l.text[i-1] == '\\' {
-				i++
-			}
+			return l.splicedLineEnd(i)
 		default:
 			i++
 		}

@@ -1,6 +1,6 @@
 package symbols
 
-// findShell finds functions, aliases and read-only variables.
+// findShell finds functions, aliases, read-only variables, and the variables that are set outside any function.
 func findShell(l *lexer) {
 	for l.next() {
 		if l.kind != word || !startsCommand(l) {
@@ -14,6 +14,10 @@ func findShell(l *lexer) {
 			defineShellAssignment(l, Macro)
 		case l.is("readonly"), l.is("declare") && l.hasAt(l.end, " -r"):
 			defineShellAssignment(l, Constant)
+		case l.depth == 0 && (l.is("export") || l.is("declare") || l.is("typeset")):
+			defineShellAssignment(l, Variable)
+		case l.depth == 0 && l.at(l.end) == '=':
+			defineShellGlobals(l)
 		case l.peek() == '(' && l.at(l.pastBlanks(l.pastBlanks(l.end)+1)) == ')':
 			defineShellName(l, Function)
 		}
@@ -34,13 +38,43 @@ func defineShellName(l *lexer, kind Kind) {
 	}
 }
 
-// defineShellAssignment records the name in "command -options name=value".
+// defineShellAssignment records the names in "command -options name=value name=value".
 func defineShellAssignment(l *lexer, kind Kind) {
 	for l.peek() == '-' {
 		l.next()
 	}
-	if l.classes[l.peek()] == letter && l.next() && l.at(l.end) == '=' {
-		defineShellName(l, kind)
+	for l.classes[l.peek()] == letter && l.next() && l.at(l.end) == '=' {
+		if kind != Variable || l.plainNameEnd(l.start) == l.end {
+			defineShellName(l, kind)
+		}
+		skipShellValue(l)
+	}
+}
+
+// defineShellGlobals records the names in "name=value name=value". If a command follows, they are set for that alone.
+func defineShellGlobals(l *lexer) {
+	earlier := len(l.found)
+	for l.plainNameEnd(l.start) == l.end && l.at(l.end) == '=' {
+		l.define(l.token, Variable)
+		skipShellValue(l)
+		if isAnyOf(l.peek(), 0, '\n', '\r', ';', '#', '&', '|') {
+			return
+		}
+		l.next()
+	}
+	l.found = l.found[:earlier]
+}
+
+// skipShellValue moves from an assigned name to the last token of its value.
+func skipShellValue(l *lexer) {
+	open := 0
+	for (open > 0 || l.at(l.end) > ' ' && !isAnyOf(l.at(l.end), ';', '&', '|', ')')) && l.next() {
+		switch l.kind {
+		case '(', '{':
+			open++
+		case ')', '}':
+			open--
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ function declarationsOf(symbol, seen = new Set()) {
   seen.add(symbol);
   const own = symbol.declarations ?? [];
   const next = own.filter(ts.isShorthandPropertyAssignment).map((d) => checker.getShorthandAssignmentValueSymbol(d));
-  if (symbol.flags & ts.SymbolFlags.Alias) next.push(checker.getImmediateAliasedSymbol(symbol));
+  if (symbol.flags & ts.SymbolFlags.Alias && own.length > 0) next.push(checker.getImmediateAliasedSymbol(symbol));
   return own.concat(next.flatMap((other) => declarationsOf(other, seen)));
 }
 
