@@ -101,6 +101,7 @@ credentials, stays as it is. A name that came from another source is refused, un
 	// It spares the admin from opening each new repository. It is off so that nothing is published by mistake. Turn it on to mirror open source.
 	// There is no gain to measure. See journal/sync-compares.md.
 	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that exist keep their settings")
+	flags.BoolVar(&s.config.PublicUnchecked, "public-unchecked", false, "update public repositories that only ssh reaches, though nothing would show if their host closed them")
 	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")

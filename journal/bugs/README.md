@@ -8,10 +8,14 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)
 - [A file got the lines of a failing side, or of its twin](lines-of-a-failing-side-and-of-a-twin.md)
 - [The order of results spelt out revoked paths](order-spelt-out-revoked-paths.md)
+- [A fork took an absent mirror's URL and its readers](a-fork-took-an-absent-url.md)
 - [A lost repository broke off an export](a-lost-repository-broke-an-export.md)
 - [A fork without traces was published](a-fork-without-traces-was-published.md)
 - [A former source's refs stayed](a-former-sources-refs-stayed.md)
+- [A public mirror had branches that need a login](a-public-mirror-had-closed-branches.md)
 - [A restart dropped stale](a-restart-dropped-stale.md)
+- [A webhook for a folder's new repository was dropped](an-early-webhook-was-dropped.md)
+- [An ssh mirror that the admin had opened outlived its host's closing](an-unchecked-mirror-stayed-public.md)
 - [Edited-out text stayed public](edited-out-text-stayed-public.md)
 - [Everyday git deleted refs](everyday-git-deleted-refs.md)
 - [Main named the wrong commit](main-named-the-wrong-commit.md)

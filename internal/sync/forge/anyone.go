@@ -51,20 +51,14 @@ const (
 // TryAccess finds out whether git could fetch from an http, https or git URL with no login, on any kind of host.
 // What a host calls public may still be for those who have signed in. An error means that the host gave no verdict.
 func TryAccess(ctx context.Context, gitURL string) (Access, error) {
-	if strings.HasPrefix(gitURL, "git://") {
+	if isDaemon(gitURL) {
 		access, err := tryDaemon(ctx, gitURL)
 		if err != nil {
 			return "", fmt.Errorf("%s: %w", undecided, err)
 		}
 		return access, nil
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(gitURL, "/")+refsPath+"?service=git-upload-pack", nil)
-	if err != nil {
-		return "", err
-	}
-	request.Header.Set("Git-Protocol", "version=2") // The answer then lists no refs.
-	request.Header.Set("User-Agent", "git/spur")    // Some hosts serve git only to git.
-	response, err := stranger.Do(request)
+	response, err := greet(ctx, gitURL)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", undecided, err)
 	}
@@ -73,7 +67,7 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 	_, isLimited := rateLimit(status, response.Header, nil)
 	switch {
 	case status >= http.StatusInternalServerError, isLimited, status == http.StatusRequestTimeout:
-		return "", fmt.Errorf("%s: %w", undecided, &Refusal{Status: status, Header: response.Header, host: request.URL.Host})
+		return "", fmt.Errorf("%s: %w", undecided, refusalIn(response))
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return Login, nil
 	case status == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), refsType):
@@ -82,21 +76,51 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 	return Absent, nil
 }
 
-// tryDaemon sends git's first packet to a git daemon. That answers with a packet too, which begins with ERR if it refuses.
-func tryDaemon(ctx context.Context, gitURL string) (Access, error) {
+// greet makes git's first request.
+func greet(ctx context.Context, gitURL string) (*http.Response, error) {
+	return askAsStranger(ctx, http.MethodGet, strings.TrimRight(gitURL, "/")+refsPath+"?service=git-upload-pack", "")
+}
+
+func askAsStranger(ctx context.Context, method, address, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Git-Protocol", "version=2") // The first answer then lists no refs.
+	request.Header.Set("User-Agent", "git/spur")    // Some hosts serve git only to git.
+	if body != "" {
+		request.Header.Set("Content-Type", "application/x-git-upload-pack-request")
+	}
+	return stranger.Do(request)
+}
+
+func refusalIn(response *http.Response) error {
+	return &Refusal{Status: response.StatusCode, Header: response.Header, host: response.Request.URL.Host}
+}
+
+func isDaemon(gitURL string) bool { return strings.HasPrefix(gitURL, "git://") }
+
+// dialDaemon sends git's first packet to a git daemon. The connection ends with the context.
+func dialDaemon(ctx context.Context, gitURL string) (net.Conn, error) {
 	u, err := url.Parse(gitURL)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "9418")))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	request := "git-upload-pack " + u.Path + "\x00host=" + u.Host + "\x00\x00version=2\x00"
-	if _, err := fmt.Fprintf(conn, "%04x%s", len(request)+4, request); err != nil {
+	_, err = io.WriteString(conn, packet("git-upload-pack "+u.Path+"\x00host="+u.Host+"\x00\x00version=2\x00"))
+	return conn, err
+}
+
+// tryDaemon reads a git daemon's first packet, which begins with ERR if it refuses.
+func tryDaemon(ctx context.Context, gitURL string) (Access, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	conn, err := dialDaemon(ctx, gitURL)
+	if err != nil {
 		return "", err
 	}
 	var answer [8]byte

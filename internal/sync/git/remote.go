@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,20 @@ import (
 type Answer struct {
 	Status int
 	Header http.Header
+}
+
+// noRepository has the words in which git and its hosts deny having a repository. Only HTTP has a code for that.
+var noRepository = regexp.MustCompile(`(?i)does not appear to be a git repository|repository not (found|exported)|` +
+	`repository does not exist|cannot find repository|no such repository|project you were looking for could not be found`)
+
+// IsAbsent reports the failure of a command whose remote answered, and said that it has no such repository.
+func IsAbsent(err error) bool {
+	failure, isGits := errors.AsType[*Error](err)
+	if !isGits {
+		return false
+	}
+	status := failure.Answer.Status
+	return status == http.StatusNotFound || status == http.StatusGone || noRepository.MatchString(failure.said)
 }
 
 // RunRemote is Run for a command that reaches a remote. Git prints neither a status nor a header such as
@@ -32,7 +47,7 @@ func (r Repo) RunRemote(ctx context.Context, args ...string) (string, error) {
 
 	cmd := r.Command(ctx, args...)
 	cmd.ExtraFiles = []*os.File{tracer}
-	cmd.Env = append(cmd.Env, "GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1")
+	cmd.Env = append(cmd.Env, "GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1", "LANGUAGE=en")
 	out, err := cmd.text()
 	_ = tracer.Close() // Only git has written to it.
 	if failure, isGits := errors.AsType[*Error](err); isGits {

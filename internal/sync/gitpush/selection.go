@@ -56,6 +56,16 @@ func (s Selection) HasTags() bool {
 	return slices.ContainsFunc(s.patterns, func(p pattern) bool { return p.prefix == api.TagPrefix })
 }
 
+// Prefixes returns how the whole names of selected refs may begin.
+func (s Selection) Prefixes() (prefixes []string) {
+	for _, p := range s.patterns {
+		if !slices.Contains(prefixes, p.prefix) {
+			prefixes = append(prefixes, p.prefix)
+		}
+	}
+	return prefixes
+}
+
 // Has reports whether a ref, by its whole name, is selected.
 func (s Selection) Has(ref string) bool {
 	return slices.ContainsFunc(s.patterns, func(p pattern) bool { return p.matches(ref) })

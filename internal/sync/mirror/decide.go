@@ -28,6 +28,8 @@ type facts struct {
 	origin api.Origin
 	// public is --public, and takeOver says that --repo has yet to have its effect.
 	public, takeOver bool
+	// publicUnchecked is --public-unchecked.
+	publicUnchecked bool
 	// syncs are the ids of the mirror's sources.
 	syncs []string
 	// selection is --branch and --tag.
@@ -73,6 +75,8 @@ type fetched struct {
 type verdict struct {
 	access forge.Access
 	err    error
+	// hidden has the names of the fetched refs that a stranger isn't shown, though anyone can fetch the default branch.
+	hidden map[string]bool
 }
 
 // pushed is the outcome of push.
@@ -167,8 +171,9 @@ type rule func(*facts) action
 var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
-		rememberPush, followRename, followGates, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, requireSameRepository, pushCommit, copyListing, followRefs,
+		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
+		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
+		requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

@@ -264,7 +264,7 @@ func (e event) noteAlive(t target, known *state) {
 		news.Fate = ""
 	}
 	if e.hasID(*known) {
-		news.MovedTo = ""
+		news.MovedTo, known.AbsentAt = "", ""
 	}
 }
 

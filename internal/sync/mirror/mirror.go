@@ -47,6 +47,8 @@ type Config struct {
 	Data string
 	// Public makes public the repositories that are new to the server, unless their host says that they are private.
 	Public bool
+	// PublicUnchecked goes on pushing to a public repository whose closing on its host couldn't be seen. See requireCheck.
+	PublicUnchecked bool
 	// Refs are mirrored beside each default branch.
 	Refs gitpush.Selection
 	// Wait counts a push as done only once it is searchable.

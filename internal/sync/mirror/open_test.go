@@ -13,7 +13,6 @@ import (
 )
 
 func TestAForkAtAURLThatWasAbsentGetsNoReaders(t *testing.T) {
-	knownbug.Expect(t, "a fork at a mirror's URL gets its readers")
 	w := newWorld(t)
 	repo := w.repo("o/r", files{"a": "1"})
 	w.list("o/r")
@@ -40,7 +39,6 @@ func mirroredWithBranch(t *testing.T) (*world, pushtest.Dir) {
 }
 
 func TestAPublicMirrorGetsOnlyAStrangersRefs(t *testing.T) {
-	knownbug.Expect(t, "a public mirror gets branches that need a login")
 	w, repo := mirroredWithBranch(t)
 	w.config.Public = true
 	forStrangers := pushtest.Folder(t, t.TempDir(), nil)
@@ -86,4 +84,87 @@ func TestAFailedFetchStopsNoDeletion(t *testing.T) {
 	require.NoError(t, os.Remove(repo.Join(".git/objects/"+object[:2]+"/"+object[2:])))
 	require.Error(t, w.once())
 	require.Empty(t, w.spur.Refs("o/r"))
+}
+
+func TestARemoteThatWasAbsentIsFollowedOnceItIsProved(t *testing.T) {
+	for name, prove := range map[string]func(*world, pushtest.Dir){
+		"it returns unchanged": func(w *world, _ pushtest.Dir) { w.pass() },
+		"the user names it": func(w *world, repo pushtest.Dir) {
+			repo.Commit(files{"a": "2"})
+			require.Error(w.t, w.once())
+			require.Contains(w.t, w.spur.Repo("o/r").SyncError, "may be a fork")
+			usual := w.config
+			w.config.Sources, w.config.Repo = []string{w.url + "/o/r"}, "o/r"
+			w.pass()
+			w.config = usual
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			w.pass()
+			w.spur.Share("o/r")
+			w.answerWith(http.NotFound)
+			require.Error(t, w.once())
+			w.openHost()
+			prove(w, repo)
+			repo.Commit(files{"a": "3"})
+			w.syncsTo("o/r", files{"a": "3"})
+			require.Len(t, w.spur.Refs("o/r"), 1)
+		})
+	}
+}
+
+// hideFromStrangers has the host list some refs only after a login. With isOld, it speaks git's first protocol.
+func (w *world) hideFromStrangers(refs string, isOld bool) {
+	hiding := pushtest.Backend(w.t, w.host.Path, "GIT_CONFIG_PARAMETERS='transfer.hideRefs="+refs+"'")
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		if r.UserAgent() != "git/spur" {
+			w.backend.ServeHTTP(rw, r)
+			return
+		}
+		if isOld {
+			r.Header.Del("Git-Protocol")
+		}
+		hiding.ServeHTTP(rw, r)
+	})
+}
+
+func TestWhatAHostComesToHideLeavesThePublic(t *testing.T) {
+	for name, isOld := range map[string]bool{"first protocol": true, "second protocol": false} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			repo.Git("branch", "open")
+			w.config.Public = true
+			w.pass()
+			require.Len(t, w.spur.Refs("o/r"), 2)
+
+			w.hideFromStrangers("refs/heads/dev", isOld)
+			w.pass()
+			require.Equal(t, commits{"refs/heads/open": repo.Git("rev-parse", "open")}, w.spur.Refs("o/r"))
+			require.True(t, w.isPublic("o/r"))
+
+			w.hideFromStrangers("HEAD", isOld)
+			w.pass()
+			require.False(t, w.isPublic("o/r"))
+			require.Len(t, w.spur.Refs("o/r"), 2)
+		})
+	}
+}
+
+func TestAWebhookKeepsPrivateWhatNoPassHasListedYet(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/first", files{"a": "first"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	m := w.open()
+	require.NoError(t, m.Once())
+	for _, said := range []string{`"O/Secret", "private": true`, `"o/opened", "private": true`, `"o/opened", "private": false`} {
+		body := `{"action": "created", "repository": {"full_name": ` + said + `}}`
+		require.Equal(t, http.StatusOK, deliver(m, body, "X-Gitea-Event", "repository", "X-Gitea-Signature", sign(secret, body)))
+	}
+	m.Close()
+	w.repo("o/secret", files{"a": "secret"})
+	w.repo("o/opened", files{"a": "opened"})
+	w.pass()
+	require.False(t, w.isPublic("o/secret"))
+	require.True(t, w.isPublic("o/opened"))
 }

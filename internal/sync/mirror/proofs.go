@@ -129,6 +129,10 @@ func (s *step) whyNotPublic(ctx context.Context) (string, error) {
 			return reason, nil
 		}
 	}
+	isPrivate, err := s.target.isMarkedPrivate()
+	if isPrivate {
+		return "a webhook has called it private", err
+	}
 	name, err := s.wasPrivateAs(ctx)
 	if name == "" {
 		return "", err

@@ -63,8 +63,22 @@ func TestWhatSyncOpenedClosesWithItsHostThoughItIsNowReachedBySSH(t *testing.T) 
 	}
 }
 
+func TestAPublicMirrorThatCannotBeCheckedGetsNoNewCommit(t *testing.T) {
+	w, repo := bySSH(t, false)
+	w.listBySSH()
+	w.pass()
+	w.setPublic("acme/api", true)
+	w.pass()
+	repo.Commit(files{"a": "secret"})
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "open"}, w.spur.Files("acme/api"))
+	require.True(t, w.isPublic("acme/api"))
+	require.Contains(t, w.log(), "--public-unchecked")
+}
+
 func TestTheAdminMayOpenWhatOnlySSHReaches(t *testing.T) {
 	w, repo := bySSH(t, false)
+	w.config.PublicUnchecked = true
 	w.listBySSH()
 	w.pass()
 	require.False(t, w.isPublic("acme/api"))

@@ -34,9 +34,28 @@ func (f *facts) refPlan() (gitpush.RefPlan, error) {
 	if err := cmp.Or(f.held.err, f.fetched.refsErr); err != nil {
 		return gitpush.RefPlan{}, err
 	}
-	return gitpush.RefFacts{
-		Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused, AtSource: f.fetched.refs, Default: f.fetched.branch.Ref,
-	}.Plan(), nil
+	refs := gitpush.RefFacts{Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused, Default: f.fetched.branch.Ref}
+	var hidden []gitpush.LeftOutRef
+	for _, ref := range f.fetched.refs {
+		if f.isHidden(ref) {
+			hidden = append(hidden, gitpush.LeftOutRef{Ref: ref.Name, Reason: "it is public, and its host shows them only after a login"})
+		} else {
+			refs.AtSource = append(refs.AtSource, ref)
+		}
+	}
+	plan := refs.Plan()
+	plan.LeftOut = append(plan.LeftOut, hidden...)
+	return plan, nil
+}
+
+// isHidden reports a ref that the repository mustn't have, since it is public and a stranger can't list that.
+func (f *facts) isHidden(ref git.Ref) bool {
+	for _, answer := range f.access {
+		if answer.hidden[ref.Name] {
+			return f.repo != nil && f.repo.Public
+		}
+	}
+	return false
 }
 
 // followRefs is the last rule, so no trouble with refs holds back the default branch or a setting.

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -76,6 +77,23 @@ func guessWebURL(f *facts) action {
 	}
 	f.known.Remote.see(true, f.now)
 	return followGates(f)
+}
+
+var errUnchecked = api.Errorf(api.CodeForbidden, "List its http or https URL. If it should be public whatever its host does, add --public-unchecked.",
+	"it is public, and over ssh nothing shows whether its host has closed it, so it gets no new commit")
+
+// requireCheck is for a public repository that only ssh reaches. The admin has opened it, maybe because its host
+// gives it to anyone by some way that the mirror doesn't know. If the host closed that, nothing here would change.
+func requireCheck(f *facts) action {
+	isUnchecked := f.target.remote.isSSH() && f.known.URL == "" && !f.known.Host.isClosed()
+	if !isUnchecked || f.publicUnchecked || f.pushed != nil || f.repo == nil || !f.repo.Public {
+		return nil
+	}
+	refs, _ := f.refPlan() // followRefs reports a failure.
+	if len(refs.Push) > 0 || (f.fetched.head != "" && f.fetched.head != f.repo.AcknowledgedCommit) {
+		return finish{errUnchecked}
+	}
+	return nil
 }
 
 // tryFormerURL keeps a repository that no source lists, and that may not be deleted, from staying public once it has closed.

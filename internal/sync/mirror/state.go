@@ -24,6 +24,8 @@ type state struct {
 	Commit string     `json:"commit,omitempty"`
 	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
 	Ancestor string `json:"ancestor,omitempty"`
+	// AbsentAt is the commit that the server had when the remote last said that there is no such repository. See noteAbsence.
+	AbsentAt string `json:"absent_at,omitempty"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.

@@ -66,7 +66,8 @@ func (m *Mirror) newStep(t target) *step {
 func (m *Mirror) factsOf(t target) facts {
 	return facts{
 		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs, selection: m.config.Refs,
-		copiesReaders: m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
+		publicUnchecked: m.config.PublicUnchecked,
+		copiesReaders:   m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
 	}
 }
 
@@ -182,9 +183,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		s.held = s.listRefs(ctx)
 		return nil
 	case tryAccess:
-		access, undecided := forge.TryAccess(ctx, a.url)
-		s.noteLimit(undecided)
-		s.access[a.url] = verdict{access, undecided}
+		s.access[a.url] = s.tryAccess(ctx, a.url)
+		s.noteLimit(s.access[a.url].err)
 		return s.lookAgain(ctx)
 	case relist:
 		listed := s.target.onHost()
@@ -219,6 +219,29 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.delete(ctx, s.config.Client.DeleteRepoAt)
 	}
 	return fmt.Errorf("unknown action %T", next)
+}
+
+// tryAccess finds out what a stranger is shown of what was fetched. A remote that hides its default branch is closed.
+func (s *step) tryAccess(ctx context.Context, gitURL string) verdict {
+	access, err := forge.TryAccess(ctx, gitURL)
+	if access != forge.Anyone || s.fetched == nil || s.fetched.head == "" {
+		return verdict{access: access, err: err}
+	}
+	head := refToFetch(s.fetched.branch)
+	isOpen, err := forge.OpenRefs(ctx, gitURL, append(s.selection.Prefixes(), head))
+	if err != nil {
+		return verdict{err: err}
+	}
+	if !isOpen[head] {
+		return verdict{access: forge.Login}
+	}
+	hidden := map[string]bool{}
+	for _, ref := range s.fetched.refs {
+		if !isOpen[ref.Name] {
+			hidden[ref.Name] = true
+		}
+	}
+	return verdict{access: forge.Anyone, hidden: hidden}
 }
 
 // lookAgain follows a wait for the host. The step replaces no commit but the one from before its fetch, since another may be newer than its own.

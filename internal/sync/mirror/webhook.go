@@ -102,6 +102,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 	if e.created || e.deleted || e.from != "" {
 		m.listSoon()
 	}
+	err = m.markVisibility(e)
 	targets := m.plan.Load().targets
 	// A host may go by several names. So its name rules a repository out only if another fits better.
 	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return e.isFrom(t) && (e.isAt(t, e.path) || e.isAt(t, e.from)) })

@@ -87,9 +87,9 @@ func (d Dir) Prune() {
 }
 
 // Backend serves the repositories under root with git's own HTTP server.
-func Backend(t testing.TB, root string) http.Handler {
+func Backend(t testing.TB, root string, env ...string) http.Handler {
 	t.Helper()
 	git, err := exec.LookPath("git")
 	require.NoError(t, err)
-	return &cgi.Handler{Path: git, Stderr: io.Discard, Args: []string{"http-backend"}, Env: []string{"GIT_PROJECT_ROOT=" + root, "GIT_HTTP_EXPORT_ALL=1"}}
+	return &cgi.Handler{Path: git, Stderr: io.Discard, Args: []string{"http-backend"}, Env: append(env, "GIT_PROJECT_ROOT="+root, "GIT_HTTP_EXPORT_ALL=1")}
 }
