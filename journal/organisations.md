@@ -13,7 +13,7 @@ git alone can't say that a repository has turned private or that another has its
 | **The path and the id, both in the source on the server** | A longer source |
 
 Deletions run first in a pass, then renames, then pushes, so a freed name can be taken in the same pass. Two repositories
-that swap names both keep their old ones, with a warning, and go on being updated.
+that swap names at first kept their old ones. [One now steps aside](bugs/swapped-names-stayed.md).
 
 ## A listing is out of date at once
 

@@ -8,17 +8,22 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)
 - [A file got the lines of a failing side, or of its twin](lines-of-a-failing-side-and-of-a-twin.md)
 - [The order of results spelt out revoked paths](order-spelt-out-revoked-paths.md)
+- [A busy mirror never updated its refs](a-busy-mirror-left-its-refs.md)
 - [A fork took an absent mirror's URL and its readers](a-fork-took-an-absent-url.md)
 - [A lost repository broke off an export](a-lost-repository-broke-an-export.md)
 - [A fork without traces was published](a-fork-without-traces-was-published.md)
 - [A former source's refs stayed](a-former-sources-refs-stayed.md)
+- [A path that changed hands and back leaked](a-path-changed-hands-and-back.md)
 - [A public mirror had branches that need a login](a-public-mirror-had-closed-branches.md)
 - [A restart dropped stale](a-restart-dropped-stale.md)
+- [A sync's new URL stopped its deletions](a-new-url-stopped-deletions.md)
 - [A webhook for a folder's new repository was dropped](an-early-webhook-was-dropped.md)
 - [An ssh mirror that the admin had opened outlived its host's closing](an-unchecked-mirror-stayed-public.md)
 - [Edited-out text stayed public](edited-out-text-stayed-public.md)
 - [Everyday git deleted refs](everyday-git-deleted-refs.md)
 - [Main named the wrong commit](main-named-the-wrong-commit.md)
+- [One ref that couldn't be fetched stopped all others](one-bad-ref-stopped-all.md)
+- [Repositories that swapped names kept the wrong ones](swapped-names-stayed.md)
 - [Two machines replaced a folder](two-machines-replaced-a-folder.md)
 - [A double click revoked two tokens](a-double-click-revoked-two-tokens.md)
 - [A double click signed the user out, or wiped a new token's secret](a-double-click-signed-out.md)
@@ -39,6 +44,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Three kinds of link broke after a push](links-broke-after-a-push.md)
 - [Two loggers' prefixes spoilt the suggestion](log-prefixes-spoilt-the-suggestion.md)
 - [MCP read another ref](mcp-read-another-ref.md)
+- [Webhooks of a hung host stopped other hosts' mirrors](hung-webhooks-stopped-other-hosts.md)
 - [`spur move` left `--s3-role` out of the flags that it printed](move-omits-the-role.md)
 - [After a move, nothing showed that backups had stopped](move-silences-the-backup-alert.md)
 - [A move gave up the original for an earlier backup that had gone bad](move-trusts-a-rotten-backup.md)

@@ -119,6 +119,8 @@ const (
 	mayTake
 	// isUnseen says that it isn't withheld, and that no private or deleted repository may be it.
 	isUnseen
+	// stillGives says that its path still has what was fetched from there, as far as that would change the server.
+	stillGives
 )
 
 // Writes.
@@ -172,7 +174,7 @@ var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
 		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
+		requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
 		requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.

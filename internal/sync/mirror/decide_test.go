@@ -113,14 +113,14 @@ func TestDecisionsForRefs(t *testing.T) {
 		given func(*facts)
 		want  action
 	}{
-		"one tag has replaced another":     {func(*facts) {}, pushRefs{plan}},
-		"the server is listed first":       {func(f *facts) { f.held, f.fetched, f.pushed = nil, nil, nil }, listRefs{}},
-		"the default branch goes first":    {func(f *facts) { f.pushed = nil }, push{}},
-		"the host is asked before a push":  {inOrg, relist{}},
-		"it isn't asked before a deletion": {func(f *facts) { inOrg(f); f.fetched.refs = nil }, push{}},
-		"a stranger gets no verdict":       {func(f *facts) { f.pushed, f.access[apiURL] = nil, verdict{err: errDown} }, finish{errors.Join(errDown)}},
-		"the source's listing has failed":  {func(f *facts) { f.fetched.refs, f.fetched.refsErr = nil, errDown }, finish{errDown}},
-		"the server's listing has failed":  {func(f *facts) { f.held.err = errDown }, finish{errDown}},
+		"one tag has replaced another":    {func(*facts) {}, pushRefs{plan}},
+		"the server is listed first":      {func(f *facts) { f.held, f.fetched, f.pushed = nil, nil, nil }, listRefs{}},
+		"the default branch goes first":   {func(f *facts) { f.pushed = nil }, push{}},
+		"the host is asked before a push": {inOrg, relist{}},
+		"and before a deletion":           {func(f *facts) { inOrg(f); f.fetched.refs = nil }, relist{}},
+		"a stranger gets no verdict":      {func(f *facts) { f.pushed, f.access[apiURL] = nil, verdict{err: errDown} }, finish{errors.Join(errDown)}},
+		"the source's listing has failed": {func(f *facts) { f.fetched.refs, f.fetched.refsErr = nil, errDown }, finish{errDown}},
+		"the server's listing has failed": {func(f *facts) { f.held.err = errDown }, finish{errDown}},
 		"that doesn't keep it public": {
 			func(f *facts) { f.held.err = errDown; f.needsLogin() },
 			change{origin: noted(api.Notes{Closed: someNow, Epoch: 5}), why: whyClosed},

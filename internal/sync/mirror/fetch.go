@@ -76,11 +76,26 @@ func (c clone) update(ctx context.Context, selection gitpush.Selection) fetched 
 		return fetched{err: err}
 	}
 	head, err := c.Head(ctx)
-	if err != nil || head != theirs.head {
-		// The remote has moved on since it was listed, and what proves this commit proves nothing of those refs.
-		return fetched{head: head, branch: theirs.branch, err: err, refsErr: errBehind}
+	if err != nil {
+		return fetched{err: err}
 	}
-	return theirs
+	if head == theirs.head {
+		return theirs
+	}
+	// The remote has moved on since it was listed, and what proves a later commit proves nothing of those refs.
+	if !selection.IsEmpty() && c.goBack(ctx, branch, theirs.head, depth) == nil {
+		return theirs
+	}
+	return fetched{head: head, branch: theirs.branch, refsErr: errOutrun}
+}
+
+// goBack puts one of the clone's refs at a commit that the remote has listed, after a fetch by name has brought a later one.
+func (c clone) goBack(ctx context.Context, ref, commit string, commits int) error {
+	if !c.Holds(ctx, commit) {
+		return c.fetchAll(ctx, []string{"+" + commit + ":" + ref}, depthOf(commits))
+	}
+	_, err := c.Run(ctx, "update-ref", ref, commit)
+	return err
 }
 
 // refToFetch is HEAD wherever that names a commit, since a host may hide the branch behind it.
@@ -240,6 +255,18 @@ func (c clone) remoteHas(ctx context.Context, commit string) (has bool, err erro
 	// With git's first protocol, as often over ssh, a host gives no commit by its id. This also fails if the remote is down.
 	found, err := c.remoteAncestors(ctx, []string{commit})
 	return len(found) > 0, err
+}
+
+// hasGrownFrom reports whether a commit is in the recent history of one of the remote's refs.
+func (c clone) hasGrownFrom(ctx context.Context, ref, commit string) bool {
+	// No branch gains so many commits during each of a pass's steps.
+	const recent, later = 5 * depth, "refs/later"
+	if commit == "" || c.fetchAll(ctx, []string{"+" + ref + ":" + later}, depthOf(recent)) != nil {
+		return false
+	}
+	found, _ := c.Ancestors(ctx, later, []string{commit}) // What can't be read proves nothing.
+	_, err := c.Run(ctx, "update-ref", "-d", later)
+	return len(found) > 0 && err == nil
 }
 
 // remoteAncestors returns those of the commits that are in the history of the remote's default branch.

@@ -305,7 +305,7 @@ func (w *model) perform(f *facts, next action) error {
 		}
 		f.relisted = new(onHost.listed())
 	case proof:
-		f.proofs[a] = a.claim == isUnseen || (a.claim != mayTake && w.ownerOf[a.commit] == w.ownerOf[f.fetched.head])
+		f.proofs[a] = a.claim == isUnseen || a.claim == stillGives || (a.claim != mayTake && w.ownerOf[a.commit] == w.ownerOf[f.fetched.head])
 		return nil
 	case push:
 		return w.push(f, a)

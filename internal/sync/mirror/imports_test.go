@@ -23,6 +23,8 @@ type group struct {
 	ids map[string]int
 	// taken is a path that passes to another repository, with other files, when git first asks for it.
 	taken string
+	// isLent has every path give the other files, until the host is next asked for one project.
+	isLent bool
 	// lookups counts the requests for one project.
 	lookups int
 }
@@ -34,11 +36,7 @@ func newGroup(t *testing.T, size int, taken string) *group {
 	for i := range size {
 		g.ids[fmt.Sprint("o/r", i)] = i + 1
 	}
-	account, err := forge.NewAccount("")
-	require.NoError(t, err)
-	org, err := forge.Open(forge.GitLab, g.url+"/o", account)
-	require.NoError(t, err)
-	g.config.Sources, g.config.Orgs = nil, []*forge.Org{org}
+	g.mirror("/o")
 	g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
 		path, rest, isGit := strings.Cut(r.URL.Path[1:], ".git/")
 		if !isGit {
@@ -51,9 +49,27 @@ func newGroup(t *testing.T, size int, taken string) *group {
 	return g
 }
 
+// mirror makes a path on the host the only source. All paths list the same.
+func (g *group) mirror(path string) {
+	account, err := forge.NewAccount("")
+	require.NoError(g.t, err)
+	org, err := forge.Open(forge.GitLab, g.url+path, account)
+	require.NoError(g.t, err)
+	g.config.Sources, g.config.Orgs = nil, []*forge.Org{org}
+}
+
+func (g *group) setIDs(ids map[string]int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.ids = ids
+}
+
 func (g *group) folderAt(path string) string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.isLent {
+		return "other"
+	}
 	if path != g.taken {
 		return "own"
 	}
@@ -67,6 +83,7 @@ func (g *group) answer(request string) any {
 	project := func(path string) any { return map[string]any{"id": g.ids[path], "path_with_namespace": path} }
 	if path, isLookup := strings.CutPrefix(request, "api/v4/projects/"); isLookup {
 		g.lookups++
+		g.isLent = false
 		return project(path)
 	}
 	var all []any
@@ -92,6 +109,53 @@ func TestAPathThatChangesHandsBeforeItsFirstFetchIsNotPushed(t *testing.T) {
 
 			g.syncsTo("o/r0", files{"a": "other"})
 			require.Equal(t, fmt.Sprint(size+1), g.spur.Repo("o/r0").Origin.HostID)
+		})
+	}
+}
+
+func TestAPathThatChangesHandsAndBackGivesItsReadersNothing(t *testing.T) {
+	g := newGroup(t, 1, "")
+	g.pass()
+	g.spur.Share("o/r0")
+	g.mu.Lock()
+	g.isLent = true
+	g.mu.Unlock()
+	g.spur.BeforePush = func() { t.Error("the other project's commit is pushed") }
+	g.syncsTo("o/r0", files{"a": "own"})
+}
+
+func TestRepositoriesMaySwapNames(t *testing.T) {
+	for name, ids := range map[string]map[string]int{
+		"two":     {"o/r0": 2, "o/r1": 1, "o/r2": 3},
+		"a ring":  {"o/r0": 2, "o/r1": 3, "o/r2": 1},
+		"a chain": {"o/r0": 2, "o/r1": 3, "o/new": 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 3, "")
+			g.pass()
+			g.spur.Share("o/r0")
+			g.setIDs(ids)
+			g.pass()
+			for path, id := range ids {
+				require.Equal(t, fmt.Sprint(id), g.spur.Repo(path).Origin.HostID)
+				require.Equal(t, id == 1, len(g.spur.Repo(path).Readers) > 0)
+			}
+		})
+	}
+}
+
+func TestASyncWithANewURLDeletesWhatTheOldOnePushed(t *testing.T) {
+	for name, losesRecords := range map[string]bool{"with its records": false, "without them": true} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 2, "")
+			g.pass()
+			g.mirror("/wider")
+			g.pass()
+			if losesRecords {
+				g.loseCache()
+			}
+			g.setIDs(map[string]int{"o/r1": 2})
+			g.syncsTo("o/r0", nil)
 		})
 	}
 }

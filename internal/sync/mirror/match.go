@@ -276,7 +276,11 @@ func (m *matching) lineWithNewURL(repo *api.Repo, deleted []api.FormerName) *pai
 
 // adoptLeftover returns a pair for a repository that this mirror has pushed, and that nothing else has claimed. It may be nil.
 func (m *matching) adoptLeftover(repo *api.Repo) *pair {
-	origin, from := repo.Origin, m.sourceOf(repo.Origin.Sync)
+	origin := repo.Origin
+	if m.sourceOf(origin.Sync) == nil {
+		origin = inherited(repo)
+	}
+	from := m.sourceOf(origin.Sync)
 	if !m.runners.havePushed(origin) {
 		return nil
 	}

@@ -30,7 +30,7 @@ func (m *Mirror) pass() {
 	targets := slices.SortedStableFunc(slices.Values(m.plan.Load().targets), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
 	byHost := map[string][]target{}
 	for _, t := range targets {
-		byHost[t.remote.address()] = append(byHost[t.remote.address()], t)
+		byHost[t.remote.service()] = append(byHost[t.remote.service()], t)
 	}
 	for host, ofHost := range byHost {
 		m.jobs.pollHost(host, m.jobsOfHost(ofHost))
@@ -67,7 +67,7 @@ func (m *Mirror) latestJobs(records []*record, b *batch) iter.Seq[job] {
 }
 
 func (m *Mirror) syncJob(t target) job {
-	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error {
+	return job{record: t.record, name: t.name, origin: t.origin(), host: t.remote.service(), do: func(ctx context.Context) error {
 		began := time.Now()
 		err := m.follow(ctx, t, mirroring)
 		if errors.Is(err, errHeld) {
@@ -77,21 +77,6 @@ func (m *Mirror) syncJob(t target) job {
 		t.from.health.noteCheck(name, began, err)
 		return m.noteJob(t, name, began, err)
 	}}
-}
-
-// renameAll renames what can be, and reports whether a target has proved not to be the repository of its record.
-func (m *Mirror) renameAll() (idReused bool) {
-	var renames []job
-	for _, t := range m.plan.Load().targets {
-		if isRenamed(t, t.record.get(), t.repo) {
-			renames = append(renames, job{record: t.record, do: func(ctx context.Context) error {
-				_ = m.follow(ctx, t, renaming) // The target's own job tries again, and logs why.
-				return nil
-			}})
-		}
-	}
-	m.jobs.finish(renames)
-	return slices.ContainsFunc(renames, func(j job) bool { return j.record.get().Key == "" })
 }
 
 // withdrawDeparted makes a new plan, and deals with the repositories that no source has. Each source is judged alone.
@@ -125,7 +110,7 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 		for _, f := range gone[from] {
 			jobs = append(jobs, job{record: f.target.record, name: f.known.Name, origin: f.known.Key, do: func(ctx context.Context) error {
 				err := m.follow(ctx, f.target, rules)
-				if doubt == nil && f.repo != nil {
+				if doubt == nil && f.repo != nil && !f.isOrphan() {
 					from.health.noteWithdrawal(f.repo.Name, err)
 				}
 				return err
@@ -160,6 +145,9 @@ func (m *Mirror) goneBySource() map[*source][]facts {
 	gone := map[*source][]facts{}
 	for _, t := range m.plan.Load().departed {
 		f := m.factsOf(t)
+		if f.isOrphan() && t.from.err == nil && !t.from.keepsAll() {
+			t.from.health.noteOrphan(f.repo)
+		}
 		if (f.isWithdrawn() && !f.lacksHeldNote()) || t.from.keepsAll() {
 			continue
 		}

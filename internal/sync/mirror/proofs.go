@@ -19,6 +19,8 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 		return s.stillHas(ctx, p.commit)
 	case continues:
 		return s.continues(ctx, p.commit, p.ancestor)
+	case stillGives:
+		return s.stillGives(ctx)
 	case mayTake:
 		return s.id.Check(ctx, s.config.Client, s.repo) == nil, nil
 	}
@@ -55,6 +57,37 @@ func (s *step) continues(ctx context.Context, last, ancestor string) (bool, erro
 	}
 	found, err := s.ancestors(ctx, []string{ancestor})
 	return len(found) > 0, err
+}
+
+// stillGives allows for branches that have gained commits since the fetch.
+func (s *step) stillGives(ctx context.Context) (bool, error) {
+	remote := s.target.clone(ctx)
+	now := remote.list(ctx, s.selection)
+	if now.err != nil {
+		s.noteLimit(now.err)
+		return false, now.err
+	}
+	head := refToFetch(now.branch)
+	tips := map[string]string{head: now.head}
+	for _, ref := range now.refs {
+		tips[ref.Name] = ref.Commit
+	}
+	plan, _ := s.refPlan() // followRefs reports a failure.
+	wanted := map[string]string{head: s.fetched.head}
+	for _, update := range plan.Push {
+		wanted[update.Name] = update.Commit
+	}
+	for _, name := range plan.Delete {
+		if !slices.ContainsFunc(s.fetched.refs, func(ref git.Ref) bool { return ref.Name == name }) {
+			wanted[name] = ""
+		}
+	}
+	for name, commit := range wanted {
+		if tips[name] != commit && !remote.hasGrownFrom(ctx, name, commit) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // continuesAny reports whether the target is the project of some indexed commits. If not, it has none of them, in its history or under any ref.

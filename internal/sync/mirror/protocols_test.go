@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -9,9 +10,11 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
@@ -141,4 +144,27 @@ func TestABranchMayHaveAnyUnicodeSpaceInItsName(t *testing.T) {
 			w.syncsTo("acme/api", files{"a": "1"})
 		})
 	}
+}
+
+func TestWebhooksOfAHostWhoseSSHHangsHoldUpNoOther(t *testing.T) {
+	w, _ := bySSH(t, false)
+	w.config.Public = false
+	started := pushtest.Folder(t, t.TempDir(), nil)
+	require.NoError(t, os.WriteFile(w.home.Join("ssh"), []byte("#!/bin/sh\ntouch \""+started.Path+"/$$\"\nexec sleep 600\n"), 0o700))
+	urls := w.url + "/acme/api.git\n"
+	for i := range gitpush.Workers() {
+		urls += fmt.Sprintf("git@git.example:hung/r%d\n", i)
+	}
+	w.home.Write(files{"urls": urls})
+	m := w.open()
+	for i := range gitpush.Workers() {
+		post(m, fmt.Sprintf(`{"repository": {"full_name": "hung/r%d"}}`, i), "X-Gitlab-Token", secret)
+	}
+	// Each wait is well within the minute after which a hung listing is given up.
+	require.Eventually(t, func() bool {
+		hung, _ := os.ReadDir(started.Path)
+		return len(hung) == gitpush.Workers()
+	}, 25*time.Second, 10*time.Millisecond)
+	post(m, githubPush, "X-Gitlab-Token", secret)
+	require.Eventually(t, func() bool { return w.spur.Files("acme/api") != nil }, 25*time.Second, 10*time.Millisecond)
 }

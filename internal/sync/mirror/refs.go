@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -40,25 +42,21 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 	return err
 }
 
-func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (_ gitpush.RefOutcome, err error) {
-	nothing := gitpush.RefOutcome{LeftOut: plan.LeftOut}
-	if plan.IsEmpty() {
-		return nothing, nil
-	}
+// applyRefs lets no ref that can't be fetched hold up the others.
+func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (gitpush.RefOutcome, error) {
+	var unfetched error
 	if s.target.path == "" {
-		plan.Push, err = s.target.clone(ctx).fetchRefs(ctx, plan.Push)
-		if err != nil {
-			return nothing, err
-		}
+		plan.Push, unfetched = s.fetchRefs(ctx, plan.Push)
 	}
 	local, err := s.openLatest()
 	if err != nil {
-		return nothing, err
+		return gitpush.RefOutcome{LeftOut: plan.LeftOut}, err
 	}
-	return gitpush.RefPush{
+	outcome, err := gitpush.RefPush{
 		Client: s.config.Client, Source: local, Default: s.sent, Memory: &s.target.record.refMemory,
 		Options: gitpush.Options{Wait: s.config.Wait},
 	}.Apply(ctx, plan)
+	return outcome, cmp.Or(err, unfetched)
 }
 
 // reviewRefs lists the source again after a change, and returns what is left of that change's failure.
@@ -68,11 +66,16 @@ func (s *step) reviewRefs(ctx context.Context, failure error) error {
 		return failure
 	}
 	now := s.target.list(ctx, s.selection)
+	hasMoved := !slices.Equal(now.refs, s.fetched.refs)
 	switch {
 	case now.err != nil || now.refsErr != nil:
 		return failure // A source that has just gone down is the next pass's business.
-	case !slices.Equal(now.refs, s.fetched.refs):
+	case hasMoved && failure == nil:
 		return errBehind
+	case hasMoved:
+		return fmt.Errorf("%w: %w", errOutrun, failure)
+	case errors.Is(failure, errBadRef):
+		return failure
 	case failure != nil:
 		// Starting afresh mends a clone that is damaged, or locked by a git that was killed.
 		return errors.Join(failure, os.RemoveAll(s.target.record.cloneDir()))
@@ -82,27 +85,66 @@ func (s *step) reviewRefs(ctx context.Context, failure error) error {
 	return nil
 }
 
-// fetchRefs returns those of the updates whose commit the clone then has. The others have moved since they were listed, or are tags of something else.
-func (c clone) fetchRefs(ctx context.Context, updates []gitpush.RefUpdate) (ready []gitpush.RefUpdate, _ error) {
+// errBadRef says that an empty clone can't fetch a ref either, so the fault is the remote's.
+var errBadRef = errors.New("can't be fetched")
+
+// fetchRefs returns those of the updates whose commit the clone then has, and the first reason why one is lacking.
+// A tag of something else is no failure.
+func (s *step) fetchRefs(ctx context.Context, updates []gitpush.RefUpdate) (ready []gitpush.RefUpdate, failure error) {
 	if len(updates) == 0 {
 		return nil, nil
 	}
 	var refs []git.Ref
-	var refspecs []string
 	for _, update := range updates {
 		refs = append(refs, update.Ref)
-		refspecs = append(refspecs, "+"+update.Name+":"+keptName(update.Name))
 	}
-	if err := c.fetchAll(ctx, refspecs, depthOf(1)); err != nil {
-		return nil, err
-	}
+	c := s.target.clone(ctx)
+	unfetched := s.fetchByHalves(ctx, c, refs)
 	objects, err := c.ObjectsOf(ctx, refs)
 	for i, object := range objects {
-		if object.IsCommit {
+		ref := refs[i]
+		switch {
+		case unfetched[ref] != nil:
+			failure = cmp.Or(failure, unfetched[ref])
+		case object.IsCommit:
 			ready = append(ready, updates[i])
+		case object.ID != "":
+		case c.goBack(ctx, keptName(ref.Name), ref.Commit, 1) == nil:
+			ready = append(ready, updates[i])
+		default:
+			failure = cmp.Or(failure, errOutrun)
 		}
 	}
-	return ready, err
+	return ready, cmp.Or(err, failure)
+}
+
+// fetchByHalves returns why each ref that it couldn't fetch has failed. Git fetches all or none, so while the remote is up, a failure is narrowed down.
+func (s *step) fetchByHalves(ctx context.Context, c clone, refs []git.Ref) map[git.Ref]error {
+	unfetched := map[git.Ref]error{}
+	err := c.fetchByName(ctx, refs)
+	switch {
+	case err == nil:
+		return unfetched
+	case s.noteLimit(err), c.list(ctx, gitpush.Selection{}).err != nil:
+	case len(refs) > 1:
+		unfetched = s.fetchByHalves(ctx, c, refs[:len(refs)/2])
+		maps.Copy(unfetched, s.fetchByHalves(ctx, c, refs[len(refs)/2:]))
+		return unfetched
+	case c.probe(ctx, refs[0].Commit, func(empty clone) error { return empty.fetchByName(ctx, refs) }) != nil:
+		err = fmt.Errorf("%s %w: %w", refs[0].Name, errBadRef, err)
+	}
+	for _, ref := range refs {
+		unfetched[ref] = err
+	}
+	return unfetched
+}
+
+func (c clone) fetchByName(ctx context.Context, refs []git.Ref) error {
+	var refspecs []string
+	for _, ref := range refs {
+		refspecs = append(refspecs, "+"+ref.Name+":"+keptName(ref.Name))
+	}
+	return c.fetchAll(ctx, refspecs, depthOf(1))
 }
 
 // withoutOtherTags drops the tags that an earlier fetch has shown to be of a tree or a blob. A listing doesn't tell.

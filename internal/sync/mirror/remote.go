@@ -110,6 +110,9 @@ func (r remote) address() string {
 	return net.JoinHostPort(r.host, r.port)
 }
 
+// service tells a host's ssh from its web server, since either may hang alone.
+func (r remote) service() string { return r.scheme + " " + r.address() }
+
 // key is the same for a repository by any protocol and login, unless it lies in an account's home folder.
 func (r remote) key() string {
 	host := r.address()

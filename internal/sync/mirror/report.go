@@ -89,6 +89,16 @@ func (h *health) noteCheck(repo string, began time.Time, err error) {
 	h.checks[strings.ToLower(repo)] = c
 }
 
+// noteOrphan lets a repository turn stale that the source no longer has, unless another sync takes over its checks.
+func (h *health) noteOrphan(repo *api.Repo) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.checks[strings.ToLower(repo.Name)] = &check{
+		repo: repo.Name, passed: repo.LastChecked, isHeld: true, shouldBeHeld: true,
+		failure: "it has left its source, and another sync pushed it; if nothing mirrors it now, use 'spur repo delete'",
+	}
+}
+
 // noteWithdrawal saves the outcome of taking a repository out of the index.
 func (h *health) noteWithdrawal(repo string, err error) {
 	h.mu.Lock()

@@ -135,7 +135,7 @@ func confirmListing(f *facts) action {
 	isUnchanged := f.repo != nil && (f.fetched.head == "" && gitpush.IsBlank(f.repo) || f.fetched.head == f.repo.AcknowledgedCommit)
 	refs, _ := f.refPlan() // followRefs reports a failure.
 	switch {
-	case isConfirmed, isUnchanged && len(refs.Push) == 0:
+	case isConfirmed, isUnchanged && refs.IsEmpty():
 		return nil
 	case f.relisted == nil:
 		return relist{}
@@ -144,6 +144,18 @@ func confirmListing(f *facts) action {
 	}
 	f.known.Host.see(f.relisted.Private, f.now)
 	return followGates(f)
+}
+
+// confirmFetch looks at the path again once the host has answered. Another repository may have had it only between the host's two answers.
+func confirmFetch(f *facts) action {
+	if f.relisted == nil || f.pushed != nil {
+		return nil
+	}
+	isConfirmed, question := f.prove(proof{claim: stillGives})
+	if isConfirmed || question != nil {
+		return question
+	}
+	return finish{errOutrun}
 }
 
 // requireSameRepository checks whether the target's place still holds the repository that was pushed from

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -40,7 +41,22 @@ func (f *facts) hasPushed() bool {
 	if f.repo != nil && f.repo.Source == "" {
 		return f.known.Standing == sourceless
 	}
-	return f.repo != nil && slices.Contains(f.syncs, f.repo.Origin.Sync)
+	return f.repo != nil && (slices.Contains(f.syncs, f.repo.Origin.Sync) || slices.Contains(f.syncs, inherited(f.repo).Sync))
+}
+
+// inherited returns a repository's origin, with the sync that now checks it in place of the one that pushed it, if
+// the host's id shows that both mean the same repository. So a sync whose URL has changed may delete all that it could before.
+func inherited(repo *api.Repo) api.Origin {
+	origin := repo.Origin
+	if length := len(origin.Sync); origin.HostID != "" && length > 0 && len(repo.Sync) > length {
+		origin.Sync, origin.Runner = repo.Sync[:length], repo.Sync[length:] // See syncName.
+	}
+	return origin
+}
+
+// isOrphan reports a repository that has left the last sync to check it, which may not delete it. The one that pushed it may be gone.
+func (f *facts) isOrphan() bool {
+	return f.repo != nil && f.repo.Origin.Sync != "" && !f.hasPushed() && !gitpush.IsBlank(f.repo) && f.repo.Sync == f.target.from.syncName()
 }
 
 // hideUnlisted makes private what an organisation no longer lists. To a token that can't

@@ -64,7 +64,7 @@ func followRefs(f *facts) action {
 		return nil
 	}
 	if f.pushed.outdatesRefs {
-		return finish{errBehind}
+		return finish{errOutrun}
 	}
 	plan, err := f.refPlan()
 	if err != nil {

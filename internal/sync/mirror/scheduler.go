@@ -11,17 +11,19 @@ type job struct {
 	record *record
 	// name and origin are for the log.
 	name, origin string
-	do           func(context.Context) error
+	// host is the service that it may have to wait for.
+	host string
+	do   func(context.Context) error
 	// mustRun has a poll follow the repository's running job, where another would be passed over.
 	mustRun bool
 }
 
-// hostsAtOnce is how many hosts' worth of polls may run. So many must hang before they hold up another.
+// hostsAtOnce is how many hosts' worth of polls may run, and of webhooks' jobs. So many must hang before they hold up another.
 const hostsAtOnce = 4
 
 // scheduler runs one job at a time for each repository, so there is at most a
 // goroutine for each. Polls and webhooks have slots of their own: remotes that
-// hang in a pass can't delay another's webhook. One host gets only a share of the polls' slots.
+// hang in a pass can't delay another's webhook. One host gets only a share of each.
 type scheduler struct {
 	ctx                  context.Context
 	stop                 context.CancelFunc
@@ -32,16 +34,19 @@ type scheduler struct {
 	mu sync.Mutex
 	// busy has the record of each repository with a job, and the job to run after it, if any.
 	busy map[*record]func()
-	// hosts has the slots of each host, and feeding those hosts whose jobs of a pass have not all started.
-	hosts   map[string]chan struct{}
+	// hosts has the share of each host, and feeding those hosts whose jobs of a pass have not all started.
+	hosts   map[string]*share
 	feeding map[string]bool
 	idle    sync.Cond
 }
 
+// share is the slots of one host.
+type share struct{ polls, hooks chan struct{} }
+
 func newScheduler(ctx context.Context, slots int, failed func(job, error)) *scheduler {
 	s := &scheduler{
-		pollSlots: make(chan struct{}, hostsAtOnce*slots), hookSlots: make(chan struct{}, slots), hostSlots: slots, failed: failed,
-		busy: map[*record]func(){}, hosts: map[string]chan struct{}{}, feeding: map[string]bool{},
+		pollSlots: make(chan struct{}, hostsAtOnce*slots), hookSlots: make(chan struct{}, hostsAtOnce*slots), hostSlots: slots, failed: failed,
+		busy: map[*record]func(){}, hosts: map[string]*share{}, feeding: map[string]bool{},
 	}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	s.idle.L = &s.mu
@@ -50,16 +55,23 @@ func newScheduler(ctx context.Context, slots int, failed func(job, error)) *sche
 
 // pollHost polls one host's jobs in the background, unless it is still at those of an earlier pass.
 func (s *scheduler) pollHost(host string, jobs iter.Seq[job]) {
+	slots := s.shareOf(host).polls
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.feeding[host] {
 		return
 	}
 	s.feeding[host] = true
+	go s.feed(host, slots, jobs)
+}
+
+func (s *scheduler) shareOf(host string) *share {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.hosts[host] == nil {
-		s.hosts[host] = make(chan struct{}, s.hostSlots)
+		s.hosts[host] = &share{polls: make(chan struct{}, s.hostSlots), hooks: make(chan struct{}, s.hostSlots)}
 	}
-	go s.feed(host, s.hosts[host], jobs)
+	return s.hosts[host]
 }
 
 func (s *scheduler) feed(host string, slots chan struct{}, jobs iter.Seq[job]) {
@@ -116,7 +128,10 @@ func (s *scheduler) finish(jobs []job) {
 // urge runs the job soon. A job that is under way may have missed the news, so
 // this one follows it; any number of such calls share one run.
 func (s *scheduler) urge(j job) {
+	slots := s.shareOf(j.host).hooks
 	run := func() {
+		slots <- struct{}{}
+		defer func() { <-slots }()
 		s.hookSlots <- struct{}{}
 		s.run(j, s.hookSlots)
 	}

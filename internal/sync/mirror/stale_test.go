@@ -35,3 +35,21 @@ func TestAFailingRemoteKeepsItsLastCheckThroughRestarts(t *testing.T) {
 	require.True(t, w.spur.Repo("o/b").LastChecked.After(checked))
 	require.Empty(t, w.spur.Repo("o/a").Sync, "what has left its list is no mirror")
 }
+
+func TestWhatLeavesAListThatHasMovedIsStale(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/a", files{"f": "a"})
+	w.repo("o/b", files{"f": "b"})
+	w.list("o/a", "o/b")
+	w.pass()
+	require.NoError(t, os.Rename(w.home.Join("urls"), w.home.Join("moved")))
+	w.config.Sources = []string{w.home.Join("moved")}
+	w.pass()
+	checked := w.spur.Repo("o/b").LastChecked
+	w.home.Write(files{"moved": w.url + "/o/a"})
+	for range 2 {
+		w.syncsTo("o/b", files{"f": "b"})
+		require.Contains(t, w.spur.Repo("o/b").SyncError, "another sync")
+		require.Equal(t, checked, w.spur.Repo("o/b").LastChecked)
+	}
+}

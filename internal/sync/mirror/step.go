@@ -25,6 +25,8 @@ var (
 	errOvertaken = errors.New("webhooks keep changing what is known of it")
 	// errBehind says that a step has succeeded, and that the source has moved on since.
 	errBehind = errors.New("its source has moved on")
+	// errOutrun says that the source moved on before a step had done its work.
+	errOutrun = errors.New("its source changes faster than it can be fetched")
 )
 
 // step performs what decide asks for one repository. It decides nothing itself.
@@ -46,7 +48,7 @@ func (m *Mirror) follow(ctx context.Context, t target, rules []rule) (err error)
 		switch {
 		case errors.Is(err, errBehind):
 			err = nil
-		case errors.Is(err, errOvertaken), errors.Is(err, gitpush.ErrMoved), api.HasCode(err, api.CodeChanged):
+		case errors.Is(err, errOutrun), errors.Is(err, errOvertaken), errors.Is(err, gitpush.ErrMoved), api.HasCode(err, api.CodeChanged):
 		case answerIn(err).Header.Get("Retry-After") != "" && !hasWaited:
 			hasWaited = true // The next fetch begins by waiting.
 		default:

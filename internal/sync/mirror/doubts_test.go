@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAForkAtAURLThatWasAbsentGetsNoReaders(t *testing.T) {
@@ -58,7 +57,6 @@ func TestAPublicMirrorGetsOnlyAStrangersRefs(t *testing.T) {
 }
 
 func TestABusyMirrorFollowsItsRefs(t *testing.T) {
-	knownbug.Expect(t, "a busy mirror never updates its refs")
 	w, repo := mirroredWithBranch(t)
 	w.pass()
 	repo.Git("branch", "-D", "dev")
@@ -73,7 +71,6 @@ func TestABusyMirrorFollowsItsRefs(t *testing.T) {
 }
 
 func TestAFailedFetchStopsNoDeletion(t *testing.T) {
-	knownbug.Expect(t, "one ref that can't be fetched stops all others")
 	w, repo := mirroredWithBranch(t)
 	w.pass()
 	repo.Git("branch", "-D", "dev")
@@ -167,4 +164,37 @@ func TestAWebhookKeepsPrivateWhatNoPassHasListedYet(t *testing.T) {
 	w.pass()
 	require.False(t, w.isPublic("o/secret"))
 	require.True(t, w.isPublic("o/opened"))
+}
+
+func TestABusyBranchIsIndexedAsItWasListed(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	commitOn(repo, "dev", files{"a": "clean"})
+	w.beforeFetches(func() {
+		repo.Git("update-ref", "refs/heads/dev", repo.Git("commit-tree", "-p", "dev", "-m", "More", "dev^{tree}"))
+	})
+	w.pass()
+	require.Equal(t, files{"a": "clean"}, w.spur.Files("o/r:refs/heads/dev"))
+}
+
+func TestABadRefStopsNoNewOneAndCostsNoClone(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	commitOn(repo, "broken", files{"lost": "content"})
+	good := commitOn(repo, "dev", files{"a": "2"})
+	object := repo.Git("rev-parse", "broken:lost")
+	require.NoError(t, os.Remove(repo.Join(".git/objects/"+object[:2]+"/"+object[2:])))
+	require.Error(t, w.once())
+	require.Equal(t, commits{"refs/heads/dev": good}, w.spur.Refs("o/r"))
+	require.Contains(t, w.log(), "refs/heads/broken can't be fetched")
+	w.onlyClone()
+}
+
+func TestARefThatKeepsAnOlderCommitFailsEveryPass(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.spur.MaxRefFiles = 1
+	m := w.open()
+	require.NoError(t, m.Once())
+	commitOn(repo, "dev", files{"b": "2"})
+	require.Error(t, m.Once())
+	require.Error(t, m.Once())
 }
