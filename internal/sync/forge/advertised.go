@@ -120,7 +120,8 @@ func (w *webRemote) greeting(ctx context.Context) (io.Reader, error) {
 	}
 	// As with git, a redirect holds for the next request too.
 	w.url, _, _ = strings.Cut(response.Request.URL.String(), refsPath+"?")
-	return bodyOf(ctx, response)
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() })
+	return bodyOf(response)
 }
 
 func (w *webRemote) ask(ctx context.Context, request string) (io.Reader, error) {
@@ -128,11 +129,11 @@ func (w *webRemote) ask(ctx context.Context, request string) (io.Reader, error) 
 	if err != nil {
 		return nil, err
 	}
-	return bodyOf(ctx, response)
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() })
+	return bodyOf(response)
 }
 
-func bodyOf(ctx context.Context, response *http.Response) (io.Reader, error) {
-	context.AfterFunc(ctx, func() { _ = response.Body.Close() })
+func bodyOf(response *http.Response) (io.Reader, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, refusalIn(response)
 	}
