@@ -96,6 +96,8 @@ type View struct {
 	// A location gets only its own lines: a side of an OR gives them only where it holds, and a File may have parts.
 	// Set from format 6 on, since twins must answer alike, and an earlier gateway would lose the parts.
 	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
+	// The order is by rank.Current. Set from format 6 on, unless the search began before that.
+	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// Who the work is charged to.
@@ -206,6 +208,13 @@ func (x *View) GetFirstPageReader() *Caller {
 func (x *View) GetLinesByLocation() bool {
 	if x != nil {
 		return x.LinesByLocation
+	}
+	return false
+}
+
+func (x *View) GetRanksByAllNames() bool {
+	if x != nil {
+		return x.RanksByAllNames
 	}
 	return false
 }
@@ -2641,8 +2650,10 @@ type Cursor struct {
 	// The View's F, and a gateway's word that this query had it.
 	FirstPageEpoch     uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
 	FirstPageSignature []byte `protobuf:"bytes,551,opt,name=first_page_signature,json=firstPageSignature,proto3" json:"first_page_signature,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The View's, at the first page.
+	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -2750,6 +2761,13 @@ func (x *Cursor) GetFirstPageSignature() []byte {
 		return x.FirstPageSignature
 	}
 	return nil
+}
+
+func (x *Cursor) GetRanksByAllNames() bool {
+	if x != nil {
+		return x.RanksByAllNames
+	}
+	return false
 }
 
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
@@ -2936,7 +2954,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xc9\x05\n" +
+	"\fsearch.proto\x12\x04spur\"\xf7\x05\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2945,7 +2963,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06ranker\x18\x05 \x01(\v2\f.spur.CallerR\x06ranker\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x129\n" +
 	"\x11first_page_reader\x18\xa7\x04 \x01(\v2\f.spur.CallerR\x0ffirstPageReader\x12+\n" +
-	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12\x14\n" +
+	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12,\n" +
+	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\rR\x05names\x12\x12\n" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
@@ -3190,7 +3209,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xd4\x02\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x82\x03\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3203,7 +3222,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04hash\x18x \x01(\x06R\x04hash\x12\x1b\n" +
 	"\tranked_at\x18y \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x121\n" +
-	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\"\x85\x02\n" +
+	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\x12,\n" +
+	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\"\x85\x02\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

@@ -50,6 +50,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RanksByAllNames {
+		i--
+		if m.RanksByAllNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.LinesByLocation {
 		i--
 		if m.LinesByLocation {
@@ -2531,6 +2543,18 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RanksByAllNames {
+		i--
+		if m.RanksByAllNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.FirstPageSignature) > 0 {
 		i -= len(m.FirstPageSignature)
 		copy(dAtA[i:], m.FirstPageSignature)
@@ -2868,6 +2892,9 @@ func (m *View) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LinesByLocation {
+		n += 3
+	}
+	if m.RanksByAllNames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3779,6 +3806,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RanksByAllNames {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4488,6 +4518,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinesByLocation = bool(v != 0)
+		case 553:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksByAllNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RanksByAllNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10567,6 +10617,26 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				m.FirstPageSignature = []byte{}
 			}
 			iNdEx = postIndex
+		case 553:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksByAllNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RanksByAllNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,24 +17,6 @@ func loneWorld(t *testing.T, flags ...string) *world {
 	return newWorld(t, harness.Up(t, append(flags, "--shards", "1", "--nodes", "1", "--replicas", "1")...))
 }
 
-func TestAlternativesThatDifferInOneLetterMarkTheirDefinitions(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "/getX|getY/ neither ranks nor marks definitions")
-	w := loneWorld(t)
-	w.create("r")
-	w.push("r", files{"a.go": "package a\nfunc getX() {}\n"})
-	require.True(t, w.only("/getX|getY/").Lines[0].Definition)
-}
-
-func TestAWholeWordBeyondASCIIGoesBeforeItsSubstrings(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "whole words go before substrings only in ASCII")
-	w := loneWorld(t)
-	w.create("r")
-	w.push("r", files{"part.py": "print(dateigrößen)\n", "tests/whole.py": "print(größe)\n"})
-	require.Equal(t, "tests/whole.py", w.search("größe").Results[0].Locations[0].Path)
-}
-
 func TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "a huge repository ranks as before while it is refiled")

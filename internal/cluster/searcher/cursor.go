@@ -96,6 +96,7 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	j.gaps.missing = roaring.Or(j.gaps.missing, serving.Overlapping(missing)) // A shard may have been split since.
 	j.gaps.outOfBudget = cursor.OutOfBudget
 	j.rankedAt = cursor.RankedAt
+	j.begin.View.RanksByAllNames = j.begin.View.RanksByAllNames && cursor.RanksByAllNames
 	return nil
 }
 
@@ -123,7 +124,8 @@ func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, Hash: j.begin.ContentHash, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget, Classes: uint32(rank.Classes),
-		RankedAt: cmp.Or(j.rankedAt, j.begin.Head),
+		RanksByAllNames: j.begin.View.RanksByAllNames,
+		RankedAt:        cmp.Or(j.rankedAt, j.begin.Head),
 	}
 }
 

@@ -14,13 +14,14 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // cachedQueries carries a query from its probe to its fetch, a sixth of a second at peak.
 // Each may hold a few megabytes of DFAs, so there are no more. It holds no results.
 const cachedQueries = 64
 
-var compiledQueries, _ = lru.New[string, *compiled](cachedQueries) // It fails only for a size under 1.
+var compiledQueries, _ = lru.New[queryKey, *compiled](cachedQueries) // It fails only for a size under 1.
 
 // compiled is a query made ready to run. All shards and requests of a process share it.
 type compiled struct {
@@ -71,16 +72,25 @@ type pattern struct {
 	matcher func() *match.Matcher
 }
 
-func compile(source string) (*compiled, error) {
-	if c, ok := compiledQueries.Get(source); ok {
+type queryKey struct {
+	source string
+	rules  rank.Rules
+}
+
+func compile(view *wire.View) (*compiled, error) {
+	key := queryKey{view.GetQuery(), rank.Format5}
+	if view.GetRanksByAllNames() {
+		key.rules = rank.Current
+	}
+	if c, ok := compiledQueries.Get(key); ok {
 		return c, nil
 	}
-	q, err := query.Parse(source)
+	q, err := query.Parse(key.source)
 	if err != nil {
 		return nil, err
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
-	c.ranking = rank.For(q)
+	c.ranking = rank.For(q, key.rules)
 	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c) })
 	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 	for term := range c.wholePassage() + 1 {
@@ -90,7 +100,7 @@ func compile(source string) (*compiled, error) {
 			}
 		}
 	}
-	matchers := match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(source) })
+	matchers := match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(key) })
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern, matchers)
@@ -128,7 +138,7 @@ func compile(source string) (*compiled, error) {
 		return len(q.Terms[b].Pattern.String()) - len(q.Terms[a].Pattern.String())
 	})
 	c.labels = c.labelsFor(q.Root)
-	compiledQueries.Add(source, c)
+	compiledQueries.Add(key, c)
 	return c, nil
 }
 

@@ -122,7 +122,7 @@ func (k *ranker) bestDefinition(grammar symbols.Grammar) rank.Class {
 func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.Class {
 	var blocks []uint32
 	for _, term := range k.termsOf[class] {
-		blocks = append(blocks, k.nameBlocks(term, class)...)
+		blocks = append(blocks, k.nameTexts(term, class)...)
 	}
 	slices.Sort(blocks)
 	best := rank.Other
@@ -150,6 +150,7 @@ func (f *file) classifyDefinitions(terms []int, grammar symbols.Grammar, byName 
 			f.wantOwned(term, grammar)
 		case f.Terms[term].Kind == query.Symbol:
 			f.classifyBySymbol(term, grammar)
+		case f.Terms[term].Pattern.Multiline && f.buffered != wholeText:
 		case byName && len(f.ranking.Terms[term].Defined) > 0:
 			f.classifyByMatches(term, grammar)
 		}

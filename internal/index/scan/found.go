@@ -56,6 +56,15 @@ func (f *file) nameBlocks(term int, class rank.Class) []uint32 {
 	return f.shared
 }
 
+// nameTexts returns what to read for a term's matches in its nameBlocks. A match that spans lines may span blocks.
+func (f *file) nameTexts(term int, class rank.Class) []uint32 {
+	blocks := f.nameBlocks(term, class)
+	if len(blocks) > 0 && term != f.wholePassage() && f.Terms[term].Pattern.Multiline {
+		return []uint32{wholeText}
+	}
+	return blocks
+}
+
 // locate finds the blob's content, and reports whether it did.
 func (f *file) locate() bool {
 	if f.cursors != nil {

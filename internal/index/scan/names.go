@@ -39,7 +39,12 @@ func planNames(c *compiled) *namePlans {
 					stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
 				}
 			}
-			if named := plans.content[term][class]; named != nil && term != c.wholePassage() {
+			named := plans.content[term][class]
+			switch {
+			case named == nil || term == c.wholePassage():
+			case c.Terms[term].Pattern.Multiline: // No one block need have all of its match.
+				plans.matching[term][class] = named
+			default:
 				plans.matching[term][class] = c.patterns[term].inContent.Narrowed(named)
 			}
 		}

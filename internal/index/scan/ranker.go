@@ -221,7 +221,7 @@ func (k *ranker) hasWords(class rank.Class, exact bool) bool {
 		if k.truth[term] == query.No {
 			return query.No
 		}
-		blocks := k.nameBlocks(term, class)
+		blocks := k.nameTexts(term, class)
 		if !exact {
 			return tri(len(blocks) > 0)
 		}

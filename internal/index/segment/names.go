@@ -14,7 +14,7 @@ func requiring(literal grams.Literal) *clause {
 	return &clause{op: planner.Literal, literal: literal}
 }
 
-// HoldingWord finds the blocks that have a whole word of ASCII letters, digits and underscores.
+// HoldingWord finds the blocks that have a whole word.
 func HoldingWord(word string, exactCase bool) *Query {
 	if exactCase {
 		return &Query{root: requiring(grams.ForWord(word))}

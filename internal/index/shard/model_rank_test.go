@@ -61,6 +61,9 @@ func (q *modelQuery) definitions(p *modelPlace, term int) (wanted []modelDefinit
 		class := q.classAmong(q.ranking.Terms[term].Defined, name, exact, q.Terms[term].Pattern.IgnoresCase())
 		lineStart := bytes.LastIndexByte(content[:d.Start], '\n') + 1
 		line, _, _ := bytes.Cut(content[lineStart:], []byte("\n"))
+		if q.Terms[term].Pattern.Multiline {
+			lineStart, line = 0, content
+		}
 		covers := func(match []int) bool { return lineStart+match[0] <= d.Start && d.End <= lineStart+match[1] }
 		isWanted := class != rank.Other && slices.ContainsFunc(q.regexps[term].FindAllIndex(line, -1), covers)
 		if q.Terms[term].Kind == query.Symbol {
@@ -114,9 +117,12 @@ func (q *modelQuery) joinedDefinitions(p *modelPlace) (wanted []modelDefinition)
 	return wanted
 }
 
-var wordPattern = regexp.MustCompile(`\w+`)
+var wordPattern = regexp.MustCompile(`[\pL\p{Nd}\pM_]+`)
 
 func (q *modelQuery) classOfWords(id blob.ID, term int) rank.Class {
+	if q.Terms[term].Pattern.Multiline {
+		return q.classOfWordsIn(q.contents[id].Bytes, term)
+	}
 	class := rank.Other
 	for line := range bytes.Lines(q.contents[id].Bytes) {
 		class = min(class, q.classOfWordsIn(bytes.TrimSuffix(line, []byte("\n")), term))

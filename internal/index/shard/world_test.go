@@ -258,7 +258,7 @@ func (w *world) checkpoint(s *Shard) string {
 
 // view resolves repo:o/N and org:N to the id N.
 func view(source string, content, accessEpoch uint64) *wire.View {
-	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true}
+	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true, RanksByAllNames: true}
 	if content != accessEpoch {
 		v.Ranker = new(wire.Caller)
 	}

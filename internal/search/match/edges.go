@@ -4,7 +4,6 @@ import (
 	"regexp/syntax"
 	"slices"
 	"sync"
-	"unicode"
 
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -16,7 +15,7 @@ const (
 )
 
 // inWord reports a letter, a digit, a mark or an underscore, of any script.
-func inWord(r rune) bool { return r >= 0 && (query.IsWordRune(r) || unicode.IsMark(r)) }
+func inWord(r rune) bool { return query.InWord(r) }
 
 // wideWordRanges lists the characters that are inWord.
 var wideWordRanges = sync.OnceValue(func() []rune {

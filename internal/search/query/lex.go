@@ -2,6 +2,7 @@ package query
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 	"unicode"
@@ -327,6 +328,14 @@ func (l *lexer) opensQuotedTerm(i int) bool {
 
 // IsWordRune reports a letter, a digit or an underscore, of any script.
 func IsWordRune(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) }
+
+// InWord is IsWordRune for a text, where a letter's marks belong to its word.
+func InWord(r rune) bool {
+	if r < utf8.RuneSelf {
+		return syntax.IsWordChar(r)
+	}
+	return IsWordRune(r) || unicode.IsMark(r)
+}
 
 func isEscape(s string) bool { return strings.HasPrefix(s, `\"`) || strings.HasPrefix(s, `\\`) }
 

@@ -10,8 +10,16 @@ import (
 func (p *Pattern) Literal() (literal string, ok bool) { return p.source, p.form == Quoted }
 
 // AsTyped returns a regex's tree with its letters in the case that they were typed in, which Regexp forgets.
-func (p *Pattern) AsTyped() *syntax.Regexp {
-	re, err := parseRegex(strings.TrimPrefix(p.source, "(?i)"), parseFlags(true))
+func (p *Pattern) AsTyped() *syntax.Regexp { return p.parseInCase(p.source) }
+
+// WithAlternativesApart is AsTyped for reading names, and not for matching. Go's parser makes get[XY] of getX|getY, which an empty
+// group after each bar prevents. After a bar that is escaped, quoted or in a class, that adds nothing to any name.
+func (p *Pattern) WithAlternativesApart() *syntax.Regexp {
+	return p.parseInCase(strings.ReplaceAll(p.source, "|", "|()"))
+}
+
+func (p *Pattern) parseInCase(source string) *syntax.Regexp {
+	re, err := parseRegex(strings.TrimPrefix(source, "(?i)"), parseFlags(true))
 	if err != nil {
 		return p.Regexp
 	}

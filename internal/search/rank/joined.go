@@ -12,14 +12,13 @@ import (
 const mostJoined = 6
 
 var (
-	joinable = regexp.MustCompile(`^\w+$`)
 	// proseWord is written as a sentence's words are, and unlike most names. Only the first has a capital.
 	proseWord      = regexp.MustCompile(`^[a-z']+[.,:;!?]*$`)
 	firstProseWord = regexp.MustCompile(`^[A-Z][a-z']*[.,:;!?]*$`)
 )
 
 // addPhrase takes a query of several bare words for a phrase, and for a name: skip list for SkipList, skip_list and skip-list.
-func (r *Ranking) addPhrase(q *query.Query) {
+func (r *Ranking) addPhrase(q *query.Query, rules Rules) {
 	phrase, words := q.Phrase()
 	if phrase == nil {
 		return
@@ -39,7 +38,7 @@ func (r *Ranking) addPhrase(q *query.Query) {
 		r.dropProse(q, words[0])
 	}
 	joined := strings.Join(words, "")
-	if len(words) > mostJoined || !joinable.MatchString(joined) || text != strings.Join(words, " ") {
+	if len(words) > mostJoined || !rules.isWord(joined) || text != strings.Join(words, " ") {
 		return
 	}
 	// Whoever types func NewHead doesn't mean func NewHeadReader.

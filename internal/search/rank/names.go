@@ -4,8 +4,6 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -15,9 +13,8 @@ import (
 
 const (
 	// Each name costs a search a few posting lists, so their number is bounded. Only the maxNames
-	// longest names of a spelling are used. A regex with more than maxSpellings alternatives takes no
-	// names from them.
-	maxNames, maxSpellings = 4, 16
+	// longest names of a spelling are used, and only the first maxSpellings spellings of a regex.
+	maxNames, maxSpellings = 4, 64
 	// In a spelling, unknown stands for word characters that a regex leaves open, and gap for anything else.
 	unknown, gap = "\x00", " "
 )
@@ -33,16 +30,14 @@ var keywords = func() map[string]bool {
 	return set
 }()
 
-func isWordByte(b byte) bool { return syntax.IsWordChar(rune(b)) }
-
-// namesOf returns the names of each term. Only positive terms that read content, and match within a line, have any.
+// namesOf returns the names of each term. Only positive terms that read content have any.
 // A uses: term has none, since every use is as good as another.
-func namesOf(q *query.Query) []Names {
+func (r Rules) namesOf(q *query.Query) []Names {
 	spellings := make([][]string, len(q.Terms))
 	var skipped map[string]bool
 	for i, term := range q.Terms {
-		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses && !term.Pattern.Multiline {
-			spellings[i] = spellingsOf(term.Pattern)
+		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses {
+			spellings[i] = r.spellingsOf(term.Pattern)
 		}
 		for _, spelling := range spellings[i] {
 			if len(identifiers(spelling, keywords)) > 0 {
@@ -52,6 +47,7 @@ func namesOf(q *query.Query) []Names {
 	}
 	all := make([]Names, len(q.Terms))
 	for i, term := range q.Terms {
+		all[i].rules = r
 		for _, spelling := range spellings[i] {
 			all[i].add(term, spelling, skipped)
 			all[i].onlyExact = !term.Pattern.IgnoresCase()
@@ -76,7 +72,7 @@ func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 	}
 	// Only the last name must be a whole word, since a match most often runs into a longer word at its end.
 	last := found[len(found)-1]
-	if term.Kind != query.Symbol && utf8.RuneCountInString(last) == len(last) {
+	if term.Kind != query.Symbol && n.rules.isWord(last) {
 		n.Words = appendNew(n.Words, last)
 	}
 	if term.Kind == query.Text {
@@ -89,7 +85,7 @@ func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 		}
 	}
 	// Some languages allow these in a name, as in $scope, empty? and git-sync.
-	outsideName := func(r rune) bool { return !inName(r) && !strings.ContainsRune("$?!=-:.", r) }
+	outsideName := func(r rune) bool { return !query.InWord(r) && !strings.ContainsRune("$?!=-:.", r) }
 	if isLiteral && len(found) <= maxNames && !strings.ContainsFunc(spelling, outsideName) {
 		n.Defined = appendNew(n.Defined, spelling)
 	}
@@ -106,34 +102,36 @@ func appendNew(names []string, name string) []string {
 	return append(names, name)
 }
 
-func inName(r rune) bool {
-	return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
-}
-
 // identifiers returns the names that a spelling spells out in full.
 func identifiers(spelling string, skipped map[string]bool) []string {
-	found := strings.FieldsFunc(spelling, func(r rune) bool { return !inName(r) && r != rune(unknown[0]) })
+	found := strings.FieldsFunc(spelling, func(r rune) bool { return !query.InWord(r) && r != rune(unknown[0]) })
 	return slices.DeleteFunc(found, func(name string) bool { return skipped[name] || strings.Contains(name, unknown) })
 }
 
-func spellingsOf(p *query.Pattern) []string {
+func (r Rules) spellingsOf(p *query.Pattern) []string {
+	if p.Multiline && r == Format5 {
+		return nil
+	}
 	literal, ok := p.Literal()
 	if ok {
 		return []string{literal}
 	}
-	return expand(p.AsTyped())
+	if r == Format5 {
+		return r.expand(p.AsTyped())
+	}
+	return r.expand(p.WithAlternativesApart())
 }
 
-func expand(re *syntax.Regexp) []string {
+func (r Rules) expand(re *syntax.Regexp) []string {
 	switch re.Op {
 	case syntax.OpLiteral:
 		return []string{string(re.Rune)}
 	case syntax.OpEmptyMatch:
 		return []string{""}
 	case syntax.OpCapture, syntax.OpPlus:
-		return expand(re.Sub[0])
+		return r.expand(re.Sub[0])
 	case syntax.OpQuest, syntax.OpStar, syntax.OpRepeat:
-		return expandRepeat(re)
+		return r.expandRepeat(re)
 	case syntax.OpCharClass:
 		if onlyWordCharacters(re.Rune) {
 			return []string{unknown}
@@ -141,24 +139,24 @@ func expand(re *syntax.Regexp) []string {
 	case syntax.OpAlternate:
 		var all []string
 		for _, sub := range re.Sub {
-			all = append(all, expand(sub)...)
+			all = append(all, r.expand(sub)...)
 		}
-		if len(all) > maxSpellings {
+		if r == Format5 && len(all) > format5Spellings {
 			return []string{unknown}
 		}
-		return all
+		return all[:min(len(all), maxSpellings)]
 	case syntax.OpConcat:
 		all := []string{""}
 		for _, sub := range re.Sub {
-			all = product(all, expand(sub))
+			all = r.product(all, r.expand(sub))
 		}
 		return all
 	}
 	return []string{gap}
 }
 
-func expandRepeat(re *syntax.Regexp) []string {
-	once := expand(re.Sub[0])
+func (r Rules) expandRepeat(re *syntax.Regexp) []string {
+	once := r.expand(re.Sub[0])
 	switch {
 	case re.Op == syntax.OpRepeat && re.Min > 0:
 		return once
@@ -170,9 +168,16 @@ func expandRepeat(re *syntax.Regexp) []string {
 	return []string{""} // Reader\w* is looking for Reader, among others.
 }
 
-func product(heads, tails []string) (all []string) {
-	if len(heads)*len(tails) > maxSpellings {
+func (r Rules) product(heads, tails []string) (all []string) {
+	if r == Format5 && len(heads)*len(tails) > format5Spellings {
 		tails = []string{unknown}
+	}
+	if len(heads)*len(tails) > maxSpellings {
+		// There are too many pairs, but each head and each tail is still in one.
+		for i := range max(len(heads), len(tails)) {
+			all = append(all, heads[i%len(heads)]+tails[i%len(tails)])
+		}
+		return all
 	}
 	for _, head := range heads {
 		for _, tail := range tails {
@@ -184,5 +189,5 @@ func product(heads, tails []string) (all []string) {
 
 // onlyWordCharacters judges a class's ranges by their ends, which tells \w and [a-f0-9] from \s, \S and [^)].
 func onlyWordCharacters(ranges []rune) bool {
-	return !slices.ContainsFunc(ranges, func(r rune) bool { return !inName(r) })
+	return !slices.ContainsFunc(ranges, func(r rune) bool { return !query.InWord(r) })
 }

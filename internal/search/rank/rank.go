@@ -36,13 +36,14 @@ type Ranking struct {
 type Names struct {
 	// Defined are looked for among a file's definitions, and Files in its name.
 	Defined, Files []string
-	// Words are ASCII. One is enough: there are several only where a regex has alternatives.
+	// Of Words, one is enough: there are several only where a regex has alternatives.
 	Words []string
 
 	// isJoined marks Ranking.Joined, and hasEarlier a qualified name with a part before its owner.
 	isJoined, hasEarlier bool
 	// onlyExact says that the names count in no other case.
 	onlyExact bool
+	rules     Rules
 }
 
 // For returns the names that can put a file in a class.
@@ -66,10 +67,10 @@ func (n *Names) For(class Class) []string {
 }
 
 // For returns a query's ranking.
-func For(q *query.Query) *Ranking {
-	r := &Ranking{Terms: namesOf(q)}
+func For(q *query.Query, rules Rules) *Ranking {
+	r := &Ranking{Terms: rules.namesOf(q)}
 	r.Words = r.withWords(q.Root)
-	r.addPhrase(q)
+	r.addPhrase(q, rules)
 	for class := range Other {
 		// Names in exact case alone make no class for another case.
 		hasNames := func(n Names) bool {
@@ -184,15 +185,19 @@ func (n *Names) OfMatch(text []byte, start, end int) Class {
 	if len(n.Words) == 0 {
 		return class
 	}
-	for at := start; at < end && class != WordExactly; at++ {
-		first := at
-		for at < end && isWordByte(text[at]) {
-			at++
+	before, _ := utf8.DecodeLastRune(text[:start])
+	// first is where the present word begins. One that began before the match isn't whole.
+	first, isWhole := start, !n.rules.inWord(before)
+	for at := start; at <= end && class != WordExactly; {
+		letter, size := utf8.DecodeRune(text[at:])
+		next := at + max(size, 1)
+		if !n.rules.inWord(letter) {
+			if first < at && isWhole {
+				class = min(class, n.classOf(text[first:at], n.Words, WordExactly))
+			}
+			first, isWhole = next, true
 		}
-		whole := (first == 0 || !isWordByte(text[first-1])) && (at == len(text) || !isWordByte(text[at]))
-		if first < at && whole {
-			class = min(class, n.classOf(text[first:at], n.Words, WordExactly))
-		}
+		at = next
 	}
 	return class
 }

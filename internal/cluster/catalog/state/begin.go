@@ -71,7 +71,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
 	if v.HasFormat(6) {
-		view.LinesByLocation = true
+		view.LinesByLocation, view.RanksByAllNames = true, true
 		s.addFirstPage(view, who, cmp.Or(req.FirstPageEpoch, s.access))
 	}
 	s.repoIDs = req.RepoIds

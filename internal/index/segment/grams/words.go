@@ -1,15 +1,19 @@
 package grams
 
 import (
+	"bytes"
 	"slices"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // A word is a longest run of ASCII letters, digits and underscores, as for \b in a regex. Its
 // spellings share a family of neighbouring slots, and its capitals choose one of them. So each
 // word is posted once, and can still be looked up both in exact case and in any.
+// A word with other letters is posted whole as well as by its ASCII runs.
 const (
 	familyBits = 15
 	// Spellings is the number of slots in a family.
@@ -35,6 +39,10 @@ var wordBytes = func() (table [256]uint32) {
 
 // AppendWordSlots appends the slot of each word of a text that is not folded. Slots may repeat.
 func AppendWordSlots(dst []uint32, text []byte) []uint32 {
+	return appendWideWordSlots(appendASCIIWordSlots(dst, text), text)
+}
+
+func appendASCIIWordSlots(dst []uint32, text []byte) []uint32 {
 	// Where words end can't be predicted, so the loop counts instead of branching.
 	var ended [stride]uint64
 	var hash, cases, inWord uint32
@@ -59,6 +67,42 @@ func AppendWordSlots(dst []uint32, text []byte) []uint32 {
 	return dst
 }
 
+// appendWideWordSlots appends those of the words that have a character beyond ASCII.
+func appendWideWordSlots(dst []uint32, text []byte) []uint32 {
+	for at := 0; at < len(text); at++ {
+		if text[at] < utf8.RuneSelf {
+			continue
+		}
+		end := len(text) - len(bytes.TrimLeftFunc(text[at:], query.InWord))
+		if end > at {
+			start := len(bytes.TrimRightFunc(text[:at], query.InWord))
+			dst = append(dst, slotOfWord(text[start:end]))
+			at = end - 1
+		}
+	}
+	return dst
+}
+
+// slotOfWord gives an ASCII word the slot that appendASCIIWordSlots does.
+func slotOfWord(word []byte) uint32 {
+	var hash, cases uint32
+	for _, letter := range string(word) {
+		// All cases of a letter have the same least one.
+		least := letter
+		for other := unicode.SimpleFold(letter); other != letter; other = unicode.SimpleFold(other) {
+			least = min(least, other)
+		}
+		hash = hash*131 + uint32(unicode.ToLower(least))
+		switch {
+		case unicode.IsUpper(letter):
+			cases += capital
+		case unicode.IsLower(letter):
+			cases += smallLetter
+		}
+	}
+	return wordSlot(hash, cases)
+}
+
 func wordSlot(hash, cases uint32) uint32 {
 	capitals := cases % smallLetter
 	spelling := 2 + capitals%(Spellings-2)
@@ -75,12 +119,12 @@ func wordSlot(hash, cases uint32) uint32 {
 
 // ForWord returns what a block must have to hold a word in exact case.
 func ForWord(word string) Literal {
-	return newLiteral(AppendWordSlots(nil, []byte(word))[0])
+	return newLiteral(slotOfWord([]byte(word)))
 }
 
 // ForSpellings returns literals of which a block must have one to hold a word in any case.
 func ForSpellings(word string) (all [Spellings]Literal) {
-	first := AppendWordSlots(nil, []byte(word))[0] &^ (Spellings - 1)
+	first := slotOfWord([]byte(word)) &^ (Spellings - 1)
 	rows := []uint32{familyRow(first)}
 	for i := range all {
 		all[i] = Literal{Slots: []uint32{first + uint32(i)}, Rows: rows}

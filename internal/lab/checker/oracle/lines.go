@@ -106,7 +106,7 @@ func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contrac
 	return slices.SortedFunc(slices.Values(best[:maxLines]), func(a, b contract.Line) int { return a.Number - b.Number })
 }
 
-var plainWord = regexp.MustCompile(`\w+`)
+var plainWord = regexp.MustCompile(`[\pL\p{Nd}\pM_]+`)
 
 func (m *Matcher) isOnePlainWord() bool {
 	first := m.positive[0]
