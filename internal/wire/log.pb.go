@@ -4682,7 +4682,9 @@ type Repo struct {
 	// The epoch that accepted its last push, or the one after the unchanged_since of a later repeat.
 	Pushed uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
 	// The pattern of links to its files: see api.WebURL.
-	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
+	WebUrl string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
+	// The number of the last client's push that had drop_refs, itself or in a repeat.
+	RefsDroppedBy uint64 `protobuf:"varint,560,opt,name=refs_dropped_by,json=refsDroppedBy,proto3" json:"refs_dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4841,6 +4843,13 @@ func (x *Repo) GetWebUrl() string {
 		return x.WebUrl
 	}
 	return ""
+}
+
+func (x *Repo) GetRefsDroppedBy() uint64 {
+	if x != nil {
+		return x.RefsDroppedBy
+	}
+	return 0
 }
 
 // Embargo is the catalog's row for a change of settings or of a team that may have added
@@ -6884,7 +6893,7 @@ const file_log_proto_rawDesc = "" +
 	"\tRefTotals\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\rR\x04refs\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
-	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\xef\x03\n" +
+	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\x98\x04\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -6904,7 +6913,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
-	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x82\x01\n" +
+	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\x12'\n" +
+	"\x0frefs_dropped_by\x18\xb0\x04 \x01(\x04R\rrefsDroppedBy\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

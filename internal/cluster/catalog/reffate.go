@@ -5,9 +5,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// checkRefFate is state.View.CheckRefFate, which an ordinary push is spared.
+// checkRefFate is state.View.CheckRefFate, which a push is spared.
 func (r *replica) checkRefFate(cmd *wire.Command) error {
-	if cmd.GetSetRepo() == nil && !cmd.GetAccept().GetDropRefs() {
+	if cmd.GetSetRepo() == nil {
 		return nil
 	}
 	return r.read(func(v *state.View) error {

@@ -464,6 +464,13 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 	if change.commit == noCommit {
 		header.Origin.Held = LastCommit(repo) // It will tell whether what returns is the same.
 	}
+	if header.DropRefs && change.commit == repo.AcknowledgedCommit && *header.Origin == repo.Origin {
+		// Such a push may pass for the repeat of one that has dropped them before.
+		drop := api.RepoPatch{RefFate: api.RefFate{DropRefs: true}}
+		if _, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, drop); err != nil {
+			return Result{}, err
+		}
+	}
 	// The server drops the refs of a repository that a push takes to another place.
 	movesWithRefs := p.keepsRefs && header.Origin.Place != repo.Origin.Place
 	if repo.Source == "" || (header.TakeOver && !movesWithRefs) {

@@ -223,6 +223,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 	touched.Or(t.shardsToKeep(repo, c))
 	c.Commit.Number = last.GetNumber() + 1
 	repo.Acknowledged, repo.Shards = c.Commit, sharding.NewSet(touched)
+	t.noteDrop(repo, c)
 	t.putRepo(repo)
 
 	t.meta.LastPush++
@@ -298,7 +299,8 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 	if err := CheckSource(repo, c); err != nil {
 		return err
 	}
-	hadRefs := t.dropOldSource(repo, c)
+	hadRefs := !dropsRefsAgain(repo, c) && t.dropOldSource(repo, c)
+	t.noteDrop(repo, c)
 	if hadRefs {
 		result.Version = repo.Version // So the answer waits until searches no longer see them.
 	}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -11,14 +13,18 @@ import (
 // refFateFormat is the first in which a command says what becomes of the refs.
 const refFateFormat = 6
 
+// CheckCanDropRefs refuses drop_refs in a cluster whose leader may not know it, and would then do the rest of the write.
+func CheckCanDropRefs(format uint32) error {
+	if format >= refFateFormat {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish', or first remove each ref with 'spur repo delete'.",
+		"until its upgrade is finished, this cluster can't drop a repository's refs as its code is replaced")
+}
+
 // CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
 // The leader asks this before the log, in any format. From refFateFormat, the fold asks again.
 func (v *View) CheckRefFate(cmd *wire.Command) *api.Error {
-	drops := cmd.GetAccept().GetDropRefs() || cmd.GetSetRepo().GetDropRefs()
-	if drops && !v.HasFormat(refFateFormat) {
-		return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish', or first remove each ref with 'spur repo delete'.",
-			"until its upgrade is finished, this cluster can't drop a repository's refs as its code is replaced")
-	}
 	if set := cmd.GetSetRepo(); set != nil && set.Source != nil {
 		return v.checkSaysFate(v.repoNamed(set.Name), set)
 	}
@@ -40,6 +46,20 @@ func (v *View) checkSaysFate(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 // dropsRefs reports a push that says so, or that takes the repository over for another source.
 func (v *View) dropsRefs(repo *wire.Repo, c *wire.Accept) bool {
 	return movesSource(repo, c) || (c.DropRefs && v.HasFormat(refFateFormat))
+}
+
+// dropsRefsAgain reports a repeat of a push that has dropped the refs. Any that there are now came after it, and must stay.
+func dropsRefsAgain(repo *wire.Repo, c *wire.Accept) bool {
+	return c.DropRefs && repo.RefsDroppedBy == clientsNumber(repo.Acknowledged) && !changesSource(repo, c)
+}
+
+func clientsNumber(commit *wire.Commit) uint64 { return cmp.Or(commit.RefillOf, commit.Number) }
+
+// noteDrop is called once a push is the repository's last.
+func (t *txn) noteDrop(repo *wire.Repo, c *wire.Accept) {
+	if c.DropRefs && t.HasFormat(refFateFormat) {
+		repo.RefsDroppedBy = clientsNumber(repo.Acknowledged)
+	}
 }
 
 // dropOldSource removes what a repository has of the code that a push replaces. It reports whether that included refs.

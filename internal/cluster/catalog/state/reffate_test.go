@@ -45,3 +45,16 @@ func TestAPushDropsTheRefsOnlyIfItLands(t *testing.T) {
 		require.Zero(t, h.Meta().Refs)
 	}
 }
+
+func TestARepeatDropsNoRefThatCameAfterItsPush(t *testing.T) {
+	h := withRefs(t)
+	first := h.prepare("o/r", &wire.Commit{Id: "c2"})
+	first.GetAccept().DropRefs = true
+	require.Empty(t, h.refusal(first))
+	h.pushPending(dev, "c3")
+
+	again := h.prepare("o/r", &wire.Commit{Id: "c2"})
+	again.GetAccept().DropRefs, again.GetAccept().Repeat = true, true
+	require.Empty(t, h.refusal(again))
+	require.EqualValues(t, 1, h.Meta().Refs)
+}

@@ -155,6 +155,12 @@ func TestAbandonedWritesAreOvertakenOnlyByWhatTheyCouldUndo(t *testing.T) {
 		"push dev": pushTo(dev), "push v1": pushTo(v1), "push default": pushTo("o/r"), "push new": pushTo("o/r:refs/tags/new"),
 		"grant": just(setPublic("o/r")), "removal": just(setReaders("o/r")), "rename": just(changeRepo(&wire.SetRepo{Name: "o/r", NewName: new("p/r")})),
 		"delete": just(deleteName("o/r")), "delete dev": just(deleteName(dev)), "delete new": just(deleteName("o/r:refs/tags/new")),
+		"drop": just(changeRepo(&wire.SetRepo{Name: "o/r", DropRefs: true})),
+		"drop by a repeat": func(h *history) *wire.Command {
+			cmd := h.prepare("o/r", &wire.Commit{Id: "c1"})
+			cmd.GetAccept().Repeat, cmd.GetAccept().DropRefs = true, true
+			return cmd
+		},
 		"take over": func(h *history) *wire.Command { return h.takeOver("elsewhere") },
 		"repeat dev": func(h *history) *wire.Command {
 			cmd := h.prepare(dev, &wire.Commit{Id: "c1"})
@@ -164,6 +170,7 @@ func TestAbandonedWritesAreOvertakenOnlyByWhatTheyCouldUndo(t *testing.T) {
 	}
 	for pair, want := range map[[2]string]bool{
 		{"grant", "push dev"}: true, {"grant", "push new"}: true, {"grant", "repeat dev"}: true, {"rename", "push dev"}: true,
+		{"drop", "push new"}: true, {"drop by a repeat", "push new"}: true,
 		{"delete", "push new"}: true, {"take over", "push dev"}: true, {"delete dev", "push dev"}: true,
 		{"push dev", "grant"}: true, {"push new", "grant"}: true, {"push new", "delete new"}: true,
 		{"removal", "push dev"}: false, {"push dev", "push v1"}: false, {"push dev", "push default"}: false,

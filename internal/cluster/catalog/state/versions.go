@@ -88,14 +88,14 @@ func (t *txn) refPushedAfter(name string, since uint64) bool {
 }
 
 // couldUndoPush reports whether a change could show a later push to readers who were never meant
-// to see it, or move it to another name or source. Any other change, such as a removal, never waits for pushes.
+// to see it, move it to another name or source, or delete it. Any other change, such as a removal, never waits for pushes.
 func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 	repo := t.repoNamed(c.Name)
 	if repo == nil {
 		return false
 	}
 	moves := c.NewName != nil || c.Source != nil && (*c.Source != repo.Source || changesSource(repo, c))
-	return addsReaders(repo, c) || moves
+	return addsReaders(repo, c) || moves || c.DropRefs && t.HasFormat(refFateFormat)
 }
 
 // wouldChange is false for a push that can only be refused or taken as a repeat. That needn't go
@@ -103,7 +103,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 func (t *txn) wouldChange(c *wire.Accept) bool {
 	repo := t.repoNamed(c.Name)
 	if c.Repeat || !followsLast(c, repo.GetAcknowledged()) {
-		return isAcknowledged(repo, c.Commit) && changesSource(repo, c)
+		return isAcknowledged(repo, c.Commit) && (changesSource(repo, c) || t.dropsRefs(repo, c) && !dropsRefsAgain(repo, c))
 	}
 	return true
 }

@@ -1,0 +1,20 @@
+package catalogclient
+
+import (
+	"context"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkIsUnderstood refuses a command of which a leader of an earlier release would carry out only a part.
+func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error {
+	if !cmd.GetAccept().GetDropRefs() && !cmd.GetSetRepo().GetDropRefs() {
+		return nil
+	}
+	status, err := c.Status(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	return state.CheckCanDropRefs(status.Format)
+}
