@@ -8,6 +8,8 @@
 
 Dropping was wrong too, as a model that tested the clients then showed: an export had 7 of a deleted repository's 20 files, and called itself complete. Any drop now gives the reason `access_lost`, which a cursor carries on.
 
-**Tests.** `TestAnExportThatLosesARepositoryGoesOnWithoutIt` forces the order. `TestDroppedLinesLeaveTheOthersOfAnExportWhole`.
+A model that checked a record of requests found that a large page broke off even for a branch that it had sent already. It now asks only about its next piece.
+
+**Tests.** `TestAPageOutlastsTheDeletionOfWhatItHasSent`. `TestAnExportThatLosesARepositoryGoesOnWithoutIt` forces the order. `TestDroppedLinesLeaveTheOthersOfAnExportWhole`.
 
 **Cost.** One copy of the buffer for each loss.

@@ -20,7 +20,9 @@ type stream struct {
 	encoder
 	// check, if set, must pass before each write but the first.
 	check func() error
-	sent  int
+	// afterEach, if set, is called after each write.
+	afterEach func()
+	sent      int
 	// isMidLine says that the last byte sent was no newline.
 	isMidLine bool
 	err       error
@@ -77,6 +79,9 @@ func (s *stream) sendPiece() {
 	}
 	s.sent += len(s.b)
 	s.b = s.b[:0]
+	if s.afterEach != nil {
+		s.afterEach()
+	}
 }
 
 // writeRest ends the answer. One that was never flushed goes with its length.
@@ -100,7 +105,9 @@ func (s *stream) Flush() error {
 // pageStream is a searcher.PageOutput.
 type pageStream struct{ stream }
 
-func (s *pageStream) CheckEachPiece(check func() error) { s.check = check }
+func (s *pageStream) CheckEachPiece(check func() error, afterEach func()) {
+	s.check, s.afterEach = check, afterEach
+}
 
 func (s *pageStream) Capacity() int {
 	if s.c.outer != nil {

@@ -179,3 +179,11 @@ func TestDroppedLinesLeaveTheOthersOfAnExportWhole(t *testing.T) {
 	}
 	require.Equal(t, len(lengths)/2, as[api.ExportDone](c, reply{body: lines[len(lines)-1]}).Files)
 }
+
+func TestAPageOutlastsTheDeletionOfWhatItHasSent(t *testing.T) {
+	c := start(t)
+	c.push("c1", longFile("a.txt", "secret", 2000))
+	c.ok(root, "POST push?wait=true", `{"repo": "o/first", "commit": "c1", "files": 1}`+"\n"+`{"path": "secret.txt", "content": "secret"}`)
+	rest := c.restOf(root, "search?q=secret&max_lines=10000&timeout_ms=10000", func() { c.ok(root, "DELETE repos/o/first", "") })
+	require.Contains(t, rest, `"partial":false`)
+}

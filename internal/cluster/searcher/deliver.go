@@ -44,7 +44,8 @@ type Output interface {
 type PageOutput interface {
 	Output
 	// CheckEachPiece takes a check that must pass before each write but the first. Its error counts as that write's.
-	CheckEachPiece(check func() error)
+	// afterEach follows every write.
+	CheckEachPiece(check func() error, afterEach func())
 	// BeginResult and EndResult take the fields that aren't lists.
 	BeginResult(*api.Result)
 	AddLocation(*api.Location)
@@ -57,9 +58,9 @@ type PageOutput interface {
 
 // delivery is how far a page has been written.
 type delivery struct {
-	// shown has the repositories of the results so far.
-	shown roaring.Bitmap
-	out   PageOutput
+	// unsent has the repositories of the results that the output may still hold, and inResult those of the last.
+	unsent, inResult roaring.Bitmap
+	out              PageOutput
 	// given counts the hits that are done with, and results those of them that were shown.
 	given, results         int
 	cutLines, cutLocations bool
@@ -298,6 +299,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName, ful
 		return nil
 	}
 	result := api.Result{Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lossy: file.Lossy}
+	p.inResult.Clear()
 	p.out.BeginResult(&result)
 	for file != nil {
 		result.MoreLocations = result.MoreLocations || file.MoreLocations
@@ -338,7 +340,8 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 			break
 		}
 		at = locate(location, names)
-		p.shown.Add(location.Repo)
+		p.unsent.Add(location.Repo)
+		p.inResult.Add(location.Repo)
 		p.noteRepo(names[location.Repo])
 		p.out.AddLocation(&at)
 	}

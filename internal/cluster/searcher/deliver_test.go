@@ -40,4 +40,4 @@ func TestLinksAndCommitsCountTowardsAPagesSize(t *testing.T) {
 	require.Less(t, end.Len(), api.MaxPageBytes+2*api.MaxWebURL)
 }
 
-func (*emptyOutput) CheckEachPiece(func() error) {}
+func (*emptyOutput) CheckEachPiece(func() error, func()) {}

@@ -254,8 +254,8 @@ func (g *gatheredHits) EndResult(*api.Result) {
 
 func (g *gatheredHits) Flush() error { return nil }
 
-func (g *gatheredHits) CheckEachPiece(func() error) {}
-func (g *gatheredHits) Size() int                   { return g.size }
+func (g *gatheredHits) CheckEachPiece(func() error, func()) {}
+func (g *gatheredHits) Size() int                           { return g.size }
 
 // Capacity is several times a usual page of definitions.
 func (g *gatheredHits) Capacity() int { return 32 << 10 }

@@ -94,7 +94,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	if err := p.resume(cursor); err != nil {
 		return nil, err
 	}
-	out.CheckEachPiece(func() error { return p.checkStillReadable(ctx, &p.shown) })
+	out.CheckEachPiece(func() error { return p.checkStillReadable(ctx, &p.unsent) }, func() { p.unsent.And(&p.inResult) })
 	if whole != nil {
 		p.join(whole)
 	}

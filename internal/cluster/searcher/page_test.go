@@ -119,11 +119,11 @@ func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchRe
 // blobList is a PageOutput that keeps results without their lists.
 type blobList struct{ results []api.Result }
 
-func (*blobList) Capacity() int               { return api.MaxPageBytes }
-func (*blobList) BeginResult(*api.Result)     {}
-func (*blobList) AddLocation(*api.Location)   {}
-func (*blobList) AddLine(*api.Line)           {}
-func (*blobList) CheckEachPiece(func() error) {}
+func (*blobList) Capacity() int                       { return api.MaxPageBytes }
+func (*blobList) BeginResult(*api.Result)             {}
+func (*blobList) AddLocation(*api.Location)           {}
+func (*blobList) AddLine(*api.Line)                   {}
+func (*blobList) CheckEachPiece(func() error, func()) {}
 
 func (*blobList) Flush() error              { return nil }
 func (b *blobList) EndResult(r *api.Result) { b.results = append(b.results, *r) }
