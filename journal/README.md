@@ -79,6 +79,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | **Queries** | |
+| [sure-needs-proof](sure-needs-proof.md) | What a click must prove to be sure, and how that compares with compilers |
 | [uses](uses.md) | How `uses:` and outlines come from the lexer alone, and how they compare with real parsers |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
 | [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |

@@ -101,6 +101,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
 - [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
 - [Stored definitions of C++ and shell were wrong or missing](stored-definitions-were-wrong.md)
+- [Wrong definitions were called sure](wrong-definitions-were-sure.md)
+- [A search that was cut gave a sure definition, or hid the right one](a-cut-search-gave-a-sure-definition.md)
+- [A branch's name changed where a click led](a-branchs-name-changed-a-click.md)
+- [`uses:` took text for code, and code for text](uses-mistook-text-and-code.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

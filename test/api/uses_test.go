@@ -14,6 +14,7 @@ import (
 func TestUses(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"only code uses a name":            onlyCodeUsesAName,
+		"a name may begin with its sign":   aNameMayBeginWithItsSign,
 		"uses go before other lines":       usesGoBeforeOtherLines,
 		"a workflow's uses: is still text": usesInAWorkflow,
 	})
@@ -41,6 +42,22 @@ func onlyCodeUsesAName(w *world) {
 	line := w.only("repo:@/r uses:Total lang:go").Lines[0]
 	require.Equal(w, [][2]int{{8, 13}}, line.Ranges)
 	require.False(w, line.Definition)
+}
+
+func aNameMayBeginWithItsSign(w *world) {
+	w.push("r", files{
+		"a.js":  "class A {\n#tick() {}\nf() { this.#tick(); }\ntick() { this.tick(); }\n}\n",
+		"a.cpp": "struct Pool {\n~Pool() {}\n};\nvoid f(Pool *p) {\np->~Pool(); }\n",
+		"a.rs":  "fn r#type() {}\nfn f() { r#type() }\ntype A = B;\n",
+	})
+	w.finds("repo:@/r symbol:#tick", "r/a.js:2")
+	w.finds("repo:@/r symbol:A.#tick", "r/a.js:2,4")
+	w.finds(`repo:@/r uses:"#tick"`, "r/a.js:3")
+	w.finds("repo:@/r uses:tick", "r/a.js:3,4")
+	w.finds("repo:@/r symbol:~Pool", "r/a.cpp:2")
+	w.finds("repo:@/r uses:~Pool", "r/a.cpp:5")
+	w.finds("repo:@/r symbol:r#type", "r/a.rs:1")
+	w.finds(`repo:@/r uses:"r#type"`, "r/a.rs:2")
 }
 
 func usesGoBeforeOtherLines(w *world) {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
@@ -90,7 +91,9 @@ func (f *file) definesAnyBy(grammar symbols.Grammar) bool {
 }
 
 func (f *file) symbolMatches(term int, d segment.Definition, on *account) bool {
-	return f.spend(costOfTest) && on.matches(on.matcher(term), f.text[d.Start:d.End])
+	sign := []byte(f.Terms[term].Sign)
+	hasSign := bytes.HasSuffix(f.text[:d.Start], sign) || bytes.HasPrefix(f.text[d.Start:], sign) // A shell's function may be called @go.
+	return f.spend(costOfTest) && hasSign && on.matches(on.matcher(term), f.text[d.Start:d.End])
 }
 
 // bestDefinition returns rank.Other if the file has none of a class of definitions. It leaves out the qualified terms.

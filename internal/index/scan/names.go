@@ -92,6 +92,8 @@ func symbolNames(term query.Term) []string {
 	switch {
 	case !isLiteral || strings.ContainsFunc(name, func(r rune) bool { return r > 0x7f }):
 		return nil
+	case term.Sign != "":
+		return []string{name[len(term.Sign):], name}
 	case term.Qualified != nil:
 		return []string{term.Qualified.Name, name}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
-// commonRules serve every language but Go and Python. Types and functions are those of the file's outline. Variables,
+// commonRules serve every language but Go and Python, and JavaScript in part. Types and functions are those of the file's outline. Variables,
 // parameters and fields are found by the few shapes that these languages share, in common_variables.go.
 type commonRules struct {
 	// imports declares a file's imports.
@@ -22,19 +22,17 @@ type commonRules struct {
 	afterClosureParameters string
 	// hasScalaPatterns says that "case a =>" and "a <- all" declare a, and that a function may have several lists of parameters.
 	hasScalaPatterns bool
-	// importsWholeModules says that an import names no file, and so shows no type that is nested in another.
-	importsWholeModules bool
 	// shadows says that a variable may be declared again in the same block, and is then another.
 	shadows bool
-	// modulesAreFiles says that an import which begins with a dot is a path.
-	modulesAreFiles bool
 }
 
 func (c *commonRules) declare(s *source) {
+	declareNamespaces(s)
 	c.imports(s)
 	imports := len(s.declarations)
 	c.declareOutline(s)
-	c.declareVariables(s, s.declarations[imports:])
+	reader := c.newVariableReader(s)
+	reader.walk(s.declarations[imports:], reader.read)
 }
 
 // declareOutline declares the definitions that symbol: knows, in the file's order.
@@ -55,6 +53,7 @@ func (c *commonRules) declareOutline(s *source) {
 		}
 		d := s.declare(name, roleOf(symbol.Kind), s.everywhere())
 		d.body, d.end = name+1, sort.Search(len(lines), func(i int) bool { return int(lines[i]) > symbol.EndLine })
+		d.end, d.isMacro = s.endWithinLine(d), symbol.Kind == symbols.Macro
 		var outer *declaration
 		if len(open) > 0 {
 			outer = open[len(open)-1]
@@ -63,6 +62,22 @@ func (c *commonRules) declareOutline(s *source) {
 		c.readHeader(s, d)
 		open = append(open, d)
 	}
+}
+
+// endWithinLine returns the token after a definition's braces, if more follows on their last line. The outline knows only that line.
+func (s *source) endWithinLine(d *declaration) int {
+	if d.role == variable || s.grammar == symbols.Ruby {
+		return d.end
+	}
+	last := s.until(d.name, func(i int) bool {
+		after := s.partner(i) + 1
+		endsBody := s.kind(i) == '{' && (s.isBare(after) && !s.is(after, "else", "catch", "finally", "extends") || s.isAny(after, ';', '}'))
+		return i >= d.end || endsBody
+	})
+	if s.closes(last) {
+		return min(d.end, last)
+	}
+	return min(d.end, s.next(last))
 }
 
 // lineOfEach returns the line on which each token ends.
@@ -91,10 +106,13 @@ func roleOf(kind symbols.Kind) role {
 func setOwner(s *source, d, outer *declaration, parent string) {
 	switch {
 	case parent == "":
+	case s.anonymousBase(s.around(d.name)) != none:
+		d.visibility = visibility{s.around(d.name), s.around(d.name), s.endOfGroup(d.name)}
 	case outer == nil || !s.is(outer.name, parent):
 		d.owner, d.visibility = parent, visibility{}
 	case outer.role == function:
-		d.visibility = visibility{outer.body, outer.body, outer.end}
+		block := max(outer.body, s.around(d.name))
+		d.visibility = visibility{block, block, min(outer.end, s.endOfGroup(d.name))}
 	default:
 		d.owner, d.parent, d.visibility = parent, outer.name, visibility{}
 		if isConstructor := s.is(d.name, parent); s.impliesSelf && !isConstructor {
@@ -105,10 +123,7 @@ func setOwner(s *source, d, outer *declaration, parent string) {
 
 // readHeader finds a type's bases, a function's result, or a variable's type and value.
 func (c *commonRules) readHeader(s *source, d *declaration) {
-	after := d.name + 1
-	if s.kind(after) == '<' && s.touches(d.name) {
-		after = max(after, s.otherAngle(after)+1)
-	}
+	after := s.pastTypeArguments(d.name)
 	switch {
 	case d.role == class && s.kind(after) == '=':
 		d.typed = after + 1
@@ -147,8 +162,11 @@ func readBases(s *source, d *declaration, from int) {
 	d.body = i
 }
 
-// transparent are the generic types whose members, as they are used, are mostly those of their first argument.
-var transparent = wordsOf("Option Result Box Rc Arc RefCell Mutex Promise Readonly Partial unique_ptr shared_ptr")
+// The members of these generic types, as they are used, are mostly those of their first argument. Those of wrappers take a step to reach.
+var (
+	transparent = wordsOf("Box Rc Arc Readonly Partial")
+	wrappers    = wordsOf("Option Result RefCell Mutex Promise unique_ptr shared_ptr")
+)
 
 func (*commonRules) typeAt(s *source, at, _ int) (name, containers int) {
 	for {
@@ -159,8 +177,9 @@ func (*commonRules) typeAt(s *source, at, _ int) (name, containers int) {
 			return none, 0
 		}
 		name = s.lastPart(at)
-		if s.kind(name+1) != '<' || !transparent[string(s.bytes(name))] {
-			return name, count(s.kind(name+1) == '[' && s.kind(name+2) == ']')
+		if s.kind(name+1) != '<' || !transparent[s.spelling(name)] && !wrappers[s.spelling(name)] {
+			after := s.pastTypeArguments(name)
+			return name, count(s.kind(after) == '[' && s.kind(after+1) == ']')
 		}
 		at = name + 2
 	}
@@ -178,17 +197,39 @@ func (*commonRules) specialValue(*resolver, *source, int) (value, bool) { return
 func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 	switch brace := s.around(at); {
 	case c.assignmentsDeclare && isInstanceVariable(s, at):
-		return r.member(r.self(s, at), s.spelling(at)), true
+		return preferring(r.member(r.self(s, at), use{name: s.spelling(at)}), func(t target) bool { return t.role == variable }), true
+	case s.grammar == symbols.Ruby && (s.isAfter(at, ":") || s.kind(at+1) == ':' && s.touches(at)), s.is(at-1, "goto"):
+		return nil, true
+	case s.isCLike() && (s.is(at-1, "break", "continue") || s.kind(at+1) == ':' && s.isAny(at-1, ';', '}')): // a label
+		return nil, true
+	case s.grammar == symbols.C && s.initializesMember(at):
+		return r.member(r.self(s, at), s.useAt(at)), true
+	case s.grammar == symbols.Java && s.kind(at+1) == '=' && s.kind(s.firstPart(brace-1)-1) == '@':
+		return r.member(r.valueOf(s, brace-1, 0), use{name: s.spelling(at)}), true
+	case s.grammar == symbols.CSharp && s.kind(at+1) == '=' && s.opensInitializer(brace):
+		return r.member(r.valueOf(s, brace-1, 0), use{name: s.spelling(at)}), true
 	case s.kind(brace) == '(' && s.isAny(at-1, '(', ',') && s.kind(at+1) == c.afterArgumentName:
 		return r.argument(s, at), true
 	case s.kind(brace) != '{' || !s.isAny(at-1, '{', ',') || s.kind(at+1) != ':':
 		return nil, false
 	case s.kind(brace-1) == word:
-		return r.member(r.valueOf(s, brace-1, 0), s.spelling(at)), true
+		return r.member(r.valueOf(s, brace-1, 0), use{name: s.spelling(at)}), true
 	}
 	return nil, true
 }
 
-func isInstanceVariable(s *source, name int) bool {
-	return bytes.HasSuffix(s.text[:s.at(name).start], []byte("@"))
+// initializesMember reports the first size in C++'s "Cart(int n) : size(size) {".
+func (s *source) initializesMember(at int) bool {
+	if !s.isAny(at-1, ':', ',') || !s.opens(at+1) {
+		return false
+	}
+	d := s.enclosing(at)
+	return d != nil && s.is(d.name, d.owner) && s.around(at) == s.around(d.name)
 }
+
+// opensInitializer reports the brace of C#'s "new Cart { Size = 1 }". Unlike a block, it holds no semicolon.
+func (s *source) opensInitializer(brace int) bool {
+	return s.kind(brace) == '{' && s.closes(s.until(brace+1, func(i int) bool { return s.kind(i) == ';' }))
+}
+
+func isInstanceVariable(s *source, name int) bool { return s.isAfter(name, "@") }

@@ -1,21 +1,35 @@
 package follow
 
+import "github.com/spur-search/spur/internal/search/symbols"
+
 // variableReader goes once through a file's tokens, and declares what the outline lacks.
 type variableReader struct {
 	*source
 	common *commonRules
 	// open holds the types and functions of the outline that are around the current token.
 	open []*declaration
-	// declared marks the tokens that have a declaration.
-	declared []bool
+	// declared has each token's declaration, or nil.
+	declared []*declaration
 }
 
-func (c *commonRules) declareVariables(s *source, outline []*declaration) {
-	v := variableReader{source: s, common: c, declared: make([]bool, len(s.list))}
+func (c *commonRules) newVariableReader(s *source) *variableReader {
+	v := &variableReader{source: s, common: c, declared: make([]*declaration, len(s.list))}
 	for _, d := range s.declarations {
-		v.declared[d.name] = true
+		v.declared[d.name] = d
 	}
-	for i := range s.list {
+	return v
+}
+
+func (v *variableReader) declarationAt(i int) *declaration {
+	if v.kind(i) == nothing {
+		return nil
+	}
+	return v.declared[i]
+}
+
+// walk calls read for each token.
+func (v *variableReader) walk(outline []*declaration, read func(i int)) {
+	for i := range v.list {
 		for len(v.open) > 0 && v.innermost().end <= i {
 			v.open = v.open[:len(v.open)-1]
 		}
@@ -25,7 +39,7 @@ func (c *commonRules) declareVariables(s *source, outline []*declaration) {
 			}
 			outline = outline[1:]
 		}
-		v.read(i)
+		read(i)
 	}
 }
 
@@ -43,6 +57,8 @@ func (v *variableReader) read(i int) {
 		v.declareBindings(i, v.partner(i), v.blockAt(i))
 	case v.kind(i) == '(':
 		v.readParameters(i)
+	case v.kind(i) == '<' && !c.hasScalaPatterns && !c.assignmentsDeclare, v.kind(i) == '[' && c.hasScalaPatterns:
+		v.readTypeParameters(i)
 	case v.kind(i) == '{' && c.afterClosureParameters != "":
 		v.readClosure(i)
 	case v.kind(i) == '{' && v.endsArmPattern(i):
@@ -63,7 +79,7 @@ func (v *variableReader) read(i int) {
 		v.readLoop(i)
 	case !v.isName(i):
 	case v.kind(i+1) == arrow && v.kind(i-1) == '{' && c.afterClosureParameters != "": // readClosure has judged it.
-	case v.kind(i+1) == arrow && v.isAny(i-1, '(', ',', '=', '{') && !c.assignmentsDeclare && !looksLikeType(v.spelling(i)): // a => b
+	case v.kind(i+1) == arrow && v.mayBeginClosure(i) && !c.assignmentsDeclare && !isCapitalized(v.spelling(i)): // a => b
 		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
 	case c.typesComeFirst && v.followsType(i) && v.mayEndDeclarator(i):
 		v.readTypedList(i)
@@ -76,24 +92,65 @@ func (v *variableReader) read(i int) {
 	}
 }
 
+func (v *variableReader) mayBeginClosure(i int) bool {
+	return v.isAny(i-1, '(', ',', '=', '{') || v.common.typesComeFirst && (v.isAny(i-1, arrow, ')', '?', ':') || v.is(i-1, "return", "async", "static"))
+}
+
+// readTypeParameters reads "<A, B extends C>", if that follows the name of a type or a function, or leads up to one.
+func (v *variableReader) readTypeParameters(opener int) {
+	if d := v.declarationAt(opener - 1); d != nil && d.end != none && v.grammar != symbols.C {
+		v.declareTypeParameters(opener, visibility{opener, v.startOfLine(d.name), d.end})
+		return
+	}
+	isOfMethod := v.grammar == symbols.Java && (v.isAny(opener-1, ';', '{', '}') || v.keywords[v.spelling(opener-1)] || v.startsLine(opener))
+	if isOfMethod || v.is(opener-1, "template", "impl", "fun") {
+		body := v.until(opener, func(i int) bool { return v.isAny(i, '{', ';') || v.is(i, "fun") })
+		v.declareTypeParameters(opener, visibility{body, opener, v.next(body)})
+	}
+}
+
+func (v *variableReader) declareTypeParameters(opener int, where visibility) {
+	end := v.partner(opener)
+	if v.kind(opener) == '<' {
+		end = v.otherAngle(opener)
+	}
+	for item := opener + 1; item < end; item = v.next(v.endOfParameter(item)) {
+		name := v.until(item, func(i int) bool {
+			return !v.isAny(i, '+', '-', '.') && !v.is(i, "typename", "class", "const", "in", "out", "reified")
+		})
+		if v.grammar == symbols.C && name == item { // as in "int N"
+			name = v.lastPart(name) + 1
+		}
+		v.declareTypeParameter(name, where)
+	}
+}
+
+func (v *variableReader) declareTypeParameter(name int, where visibility) {
+	if v.isName(name) && v.declared[name] == nil {
+		v.declared[name] = v.declare(name, typeParameter, where)
+	}
+}
+
 // isInClassBody reports whether a token is directly in a type's braces, or in the parentheses of its header.
 func (v *variableReader) isInClassBody(i int) bool {
 	d := v.innermost()
+	if v.grammar == symbols.JavaScript && v.kind(v.around(i)) != '{' {
+		return false
+	}
 	return d != nil && d.role == class && v.around(i) >= min(d.name, d.body) && v.around(v.around(i)) == v.around(d.name)
 }
 
 // declareVariable declares a name once. Directly in a type it is a field.
 func (v *variableReader) declareVariable(name int, where visibility) *declaration {
-	if !v.isName(name) || v.declared[name] || v.selves[string(v.bytes(name))] {
+	if !v.isName(name) || v.declared[name] != nil || v.selves[string(v.bytes(name))] || v.common.shadows && isCapitalized(v.spelling(name)) {
 		return &declaration{}
 	}
-	v.declared[name] = true
 	var d *declaration
 	switch owner := v.innermostClass(); {
 	case v.isInClassBody(name), v.namesFunctionPointer(name) && v.isInClassBody(v.around(name)):
 		d = v.declareMember(name, variable, owner)
 		if v.impliesSelf {
-			d.visibility = visibility{owner.name, owner.name, owner.end}
+			d.visibility = visibility{owner.body, min(owner.name, owner.body), owner.end}
 		}
 	case owner != nil && (v.is(name-1, "private", "public", "protected", "readonly") || v.is(name-2, "private", "public", "protected", "readonly")):
 		d = v.declareMember(name, variable, owner) // a constructor's parameter that is a field too
@@ -101,6 +158,7 @@ func (v *variableReader) declareVariable(name int, where visibility) *declaratio
 	default:
 		d = v.declare(name, variable, where)
 	}
+	v.declared[name] = d
 	v.common.describe(v.source, d)
 	return d
 }
@@ -149,7 +207,10 @@ func typeBefore(s *source, name int) int {
 // followsType tells "Cart *cart" from the product "a * b", by the spaces around the sign and by what comes before.
 func (v *variableReader) followsType(name int) bool {
 	last := typeBefore(v.source, name)
-	if last == none {
+	if last == none || v.grammar == symbols.C && v.is(last, "class", "public", "private", "protected", "virtual", "co_return", "co_await", "co_yield", "and", "or", "not") {
+		return false
+	}
+	if v.grammar == symbols.CSharp && v.is(last, "select", "where", "orderby", "by", "equals", "on", "when") || (target{v.source, &declaration{name: name}}).isExtern() {
 		return false
 	}
 	if !v.isAny(name-1, '*', '&', '?') {
@@ -162,10 +223,17 @@ func (v *variableReader) followsType(name int) bool {
 	return v.touches(sign-1) != v.touches(name-1) || v.isAny(last-1, ';', '{', '}')
 }
 
+// isExtern reports C's "extern int a;", which defines nothing.
+func (t target) isExtern() bool {
+	return t.in.kind(t.in.around(t.name)) != '(' && t.hasModifier("extern")
+}
+
 // mayEndDeclarator reports whether a word after a type can be a variable's name. That of "unsigned int" can't.
 func (v *variableReader) mayEndDeclarator(name int) bool {
-	isInTypeTest := v.is(name-2, "instanceof", "is")
-	return !v.builtins[string(v.bytes(name))] && (v.isAny(name+1, '=', ';', ',', ')', ':', '[', '{') || v.is(name+1, "in") || isInTypeTest)
+	isInTypeTest := v.hasLooseScope(name) || v.grammar == symbols.CSharp && v.kind(name+1) == arrow
+	inner := v.innermost()
+	isConstructed := v.grammar == symbols.C && v.Language != "C" && v.kind(name+1) == '(' && inner != nil && inner.role == function && name > inner.name
+	return !v.builtins[string(v.bytes(name))] && (v.isAny(name+1, '=', ';', ',', ')', ':', '[', '{') || v.is(name+1, "in", "when") && !v.isAny(name+2, ',', ')', ';', '=') || isInTypeTest || isConstructed)
 }
 
 // readTypedList reads "int a = 1, *b;" from its first name.
@@ -177,16 +245,23 @@ func (v *variableReader) readTypedList(first int) {
 		}
 		where = v.blockAt(call)
 	}
-	typed := v.declareVariable(first, where).typed
-	if v.kind(v.around(first)) == '(' {
+	v.declareVariable(first, where)
+	typed := typeBefore(v.source, first)
+	if v.kind(v.around(first)) == '(' && !v.is(v.around(first)-1, "for") || v.declared[first] != nil && v.declared[first].role == typeParameter {
 		return
 	}
+	angle := none
 	for i := range v.onward(first) {
-		if v.isAny(i, ';', '{', '<') {
+		switch {
+		case v.kind(i) == ';', v.kind(i) == '{' && v.kind(v.partner(i)+1) != ',':
 			return
-		}
-		if v.kind(i) == ',' {
-			v.declareVariable(i+1+count(v.kind(i+1) == '*'), where).typed = typed
+		case v.kind(i) == '<':
+			angle = max(angle, v.otherAngle(i))
+		case v.kind(i) == ',' && i > angle:
+			name := v.until(i+1, func(j int) bool { return !v.isAny(j, '*', '&') })
+			if v.kind(name+1) != word {
+				v.declareVariable(name, where).typed = typed
+			}
 		}
 	}
 }
@@ -200,17 +275,34 @@ func (v *variableReader) blockAt(i int) visibility {
 	case around == none:
 		return v.everywhere()
 	case v.kind(around) == '(':
-		return visibility{around, i, v.endOfBody(v.next(around))}
+		after := v.next(around)
+		isInMacro := v.grammar == symbols.C && v.isName(around-1) && v.kind(after) == ')' && v.kind(after+1) == '{'
+		return visibility{around, i, v.endOfBody(after + count(isInMacro))}
+	case d != nil:
+		return visibility{around, i, min(d.end, v.partner(around))}
 	}
 	return visibility{around, i, v.partner(around)}
 }
 
-// endOfBody returns the end of the first braces from a token on, or of the statement or the match's arm if it has none.
+// endOfBody returns the end of the first braces from a token on, or of the statement, the closure or the match's arm if it has none.
 func (v *variableReader) endOfBody(from int) int {
-	return v.next(v.until(from, func(i int) bool {
-		endsArm := v.common.shadows && v.kind(i) == ',' && v.startsLine(i+1)
-		return v.isAny(i, '{', ';') || endsArm || !v.common.typesComeFirst && i > from && v.beginsStatement(i)
-	}))
+	if v.kind(from) == arrow && v.kind(from+1) != '{' && v.isCLike() && v.grammar != symbols.C {
+		return v.endOfExpression(from + 1)
+	}
+	for {
+		end := v.next(v.until(from, func(i int) bool {
+			endsArm := v.common.shadows && v.kind(i) == ',' && (v.startsLine(i+1) || v.is(from, "=>"))
+			return v.isAny(i, '{', ';') || endsArm || !v.common.typesComeFirst && i > from && v.beginsStatement(i) && !v.followsCondition(i)
+		}))
+		if !v.is(end, "else") || !v.is(from, "if", "else") && !v.common.typesComeFirst {
+			return end
+		}
+		from = end
+	}
+}
+
+func (v *variableReader) followsCondition(i int) bool {
+	return v.kind(i-1) == ')' && v.is(v.partner(i-1)-1, "if", "for", "while") || v.is(i-1, "else")
 }
 
 // readDeclarer reads "let a", "let mut a", "let {a, b: c}" and "let Some(a)".
@@ -219,14 +311,21 @@ func (v *variableReader) readDeclarer(keyword int) {
 	end := v.until(keyword+1, func(i int) bool {
 		return v.isAny(i, '=', ':', ';') || v.is(i, "of", "in", "by") || i > keyword+1 && (v.beginsStatement(i) || v.kind(i) == '{' && !v.common.shadows)
 	})
+	head := v.startOfLine(keyword)
 	switch {
-	case v.is(keyword-1, "if", "while"):
-		body := v.until(end, func(i int) bool { return v.kind(i) == '{' })
-		where = visibility{body, body, v.next(body)}
+	case v.is(keyword-1, "if", "while"), v.grammar == symbols.Swift && v.is(head, "if", "while") && v.endOfBraces(head) == v.endOfBraces(keyword):
+		start := end
+		if !v.is(keyword-1, "if", "while") {
+			start = head
+		}
+		body := v.until(start, func(i int) bool { return v.kind(i) == '{' })
+		where = visibility{keyword, v.until(end, func(i int) bool { return v.isAny(i, '{', ',') || v.isBefore(i, "&") }), v.next(body)}
 	case v.common.shadows:
 		where.scope, where.from = keyword, v.until(end, func(i int) bool { return v.kind(i) == ';' })
-	case v.common.modulesAreFiles: // In JavaScript, a function may use what its block declares further down.
-		where.from = max(0, where.scope)
+	case v.grammar == symbols.Swift && v.is(head, "case"):
+		where = visibility{head, end, v.until(head+1, func(i int) bool { return v.is(i, "case", "default") && v.startsLine(i) })}
+	case v.grammar != symbols.Scala && v.kind(end) == '=' && v.innermost() != nil && v.innermost().role == function: // Its value may use a namesake.
+		where.from = v.endOfExpression(end + 1)
 	}
 	v.declarePattern(keyword+1, end, where)
 }
@@ -306,11 +405,12 @@ func (v *variableReader) holdsParameters(opener int) bool {
 		return true
 	case v.common.typesComeFirst:
 		return false
-	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "catch", "init", "constructor"), v.is(name-1, "function"):
+	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "fun", "catch") && v.keywords[v.spelling(name)], v.is(name-1, "function", "fn", "func", "fun", "def"):
+		return true
+	case v.grammar == symbols.Swift && v.isBare(name) && v.is(name, "init", "subscript"), v.grammar == symbols.Kotlin && v.is(name, "constructor"):
 		return true
 	}
-	// A method of an object, or a closure that names its result.
-	return v.common.modulesAreFiles && (v.kind(after) == '{' && v.isName(name) || v.kind(after) == ':' && v.touches(after-1) && !v.isMember(name))
+	return false
 }
 
 // readAssignment declares a variable wherever it is given a value. The first of those is its definition.
@@ -330,10 +430,10 @@ func (v *variableReader) readAssignment(name int) {
 // readOwnMember reads "this.name = value" and "@name = value".
 func (v *variableReader) readOwnMember(name int) {
 	owner := v.innermostClass()
-	if owner == nil || v.declared[name] || v.kind(name+1) != '=' || v.isMember(name) && !v.selves[string(v.bytes(name-1))] {
+	if owner == nil || v.declared[name] != nil && !v.declared[name].isAlsoUse || v.kind(name+1) != '=' || v.isMember(name) && !v.selves[string(v.bytes(name-1))] {
 		return
 	}
-	if fieldsNeedNoDeclaration := v.common.modulesAreFiles || !v.isMember(name); fieldsNeedNoDeclaration {
+	if fieldsNeedNoDeclaration := v.grammar == symbols.JavaScript && !v.rebindsThis(name, owner) || !v.isMember(name); fieldsNeedNoDeclaration {
 		d := v.declareMember(name, variable, owner)
 		d.value, d.isAlsoUse = name+2, true
 	}

@@ -2,18 +2,15 @@ package follow
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestASearchThatWasCutGivesTheImportedClassAndIsNotSure(t *testing.T) {
-	knownbug.Expect(t, "a cut search gives a sure answer")
 	var namesakes strings.Builder
 	for i := range api.DefaultLimit {
 		fmt.Fprintf(&namesakes, "-- libs/r%d/x%[1]d/util/Cart.java\npackage x%[1]d.util;\nclass Cart {}\n", i)
@@ -30,7 +27,6 @@ class A { ‹cart?›Cart c; }`).check(t)
 }
 
 func TestLinuxGoesFirstAmongManyPlatforms(t *testing.T) {
-	knownbug.Expect(t, "Linux's definition isn't offered")
 	var others strings.Builder
 	for i := range api.DefaultLimit {
 		fmt.Fprintf(&others, "-- o/r/unix/z%d_darwin_amd64.go\npackage unix\nfunc Close() {}\n", i)
@@ -45,15 +41,7 @@ var a = unix.‹close?›Close`).check(t)
 }
 
 func TestTheNameOfARefFitsNoImport(t *testing.T) {
-	knownbug.Expect(t, "a ref's name changes where a click leads")
-	around := surroundingsOf(nil, []*module{{"Cart"}})
+	around := surroundingsOf(nil, []*module{{path: "Cart"}})
 	require.Zero(t, around.fit(File{Repo: "o/r:refs/heads/feature/cart", Path: "billing/things.cs"}))
 	require.Equal(t, 1, around.fit(File{Repo: "o/r:refs/heads/dev", Path: "cart/things.cs"}))
-}
-
-func TestSureNeedsProof(t *testing.T) {
-	knownbug.Expect(t, "a wrong namesake is called sure")
-	text, err := os.ReadFile("testdata/open/proofs.txt")
-	require.NoError(t, err)
-	parseMarks(t, string(text)).check(t)
 }

@@ -2,7 +2,10 @@
 //
 // It works in two steps. First it resolves the name as a reader would (resolve.go): through the file's scopes, its imports and
 // its package, and for a member through the type that its qualifier was declared with or made from. If that leads nowhere,
-// it guesses (guess.go): it ranks the definitions of that name by the qualifier, and by how near they are.
+// or a step had no proof, it guesses too (guess.go): it ranks the definitions of that name by the qualifier, and by how near they are.
+//
+// An answer is sure only with proof. The declaration is of a kind that can stand there (uses.go), the file can see it (namespaces.go,
+// c_includes.go), nothing nearer may hide it (doubts.go), and no search or limit left a candidate out (lookups.go).
 //
 // A file is a list of tokens (tokens.go) and of the declarations among them (source.go). language.go has a row for each language.
 //
@@ -10,6 +13,7 @@
 package follow
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
@@ -79,16 +83,17 @@ func Find(code Code, file File, text []byte, place Place) Answer {
 		return Answer{}
 	}
 	r := newResolver(code, file.Repo)
+	r.platform = platformOf(file.Path)
 	s := r.parse(file, text)
 	at := s.tokenAt(name.Start)
 	answer := Answer{Name: clicked.name}
-	if targets := r.resolveNearFirst(s, at); len(targets) > 0 {
-		answer.Definitions = definitionsOf(targets)
-		answer.More = r.leftOut
-		answer.Sure = len(answer.Definitions) == 1 && !r.leftOut && !r.isDoubtful
-	} else if (clicked.isMember || !s.builtins[clicked.name]) && !s.namesPackage(at) {
+	answer.Definitions = definitionsOf(r.resolveNearFirst(s, at))
+	isProved := len(answer.Definitions) > 0 && r.hasProof()
+	answer.Sure, answer.More = isProved && len(answer.Definitions) == 1, r.leftOut && len(answer.Definitions) > 0
+	if !isProved && (clicked.isMember || !s.builtins[clicked.name]) && !s.namesPackage(at) {
 		r.describe(&clicked, s, at)
-		answer.Definitions, answer.More = r.guess(s, clicked)
+		guessed, more := r.guess(s, clicked)
+		answer.Definitions, answer.More = appendNew(answer.Definitions, guessed...), answer.More || more
 	}
 	if len(answer.Definitions) > api.MaxDefinitions {
 		answer.Definitions, answer.More = answer.Definitions[:api.MaxDefinitions], true
@@ -106,9 +111,36 @@ func definitionsOf(targets []target) (definitions []Definition) {
 		if len(definitions) > api.MaxDefinitions {
 			break
 		}
-		if i == 0 || t.role != variable || t.in != targets[i-1].in {
-			definitions = append(definitions, t.definition())
+		if i == 0 || !t.assigns(targets[i-1]) {
+			definitions = appendNew(definitions, t.definition())
 		}
 	}
 	return definitions
+}
+
+// assigns reports whether a target only gives an earlier one another value.
+func (t target) assigns(earlier target) bool {
+	isAlike := earlier.role == variable || t.in.grammar == symbols.Python || t.isAlsoUse
+	return t.role == variable && isAlike && t.in == earlier.in && t.parent == earlier.parent && (t.scope == earlier.scope || t.owner != "")
+}
+
+// appendNew adds the lines that a list doesn't have, up to one more than an answer holds.
+func appendNew(list []Definition, more ...Definition) []Definition {
+	for _, d := range more {
+		isSame := func(other Definition) bool { return other.fullName() == d.fullName() && other.Number == d.Number }
+		if len(list) <= api.MaxDefinitions && !slices.ContainsFunc(list, isSame) {
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+// hasProof reports whether every step so far followed from the language's rules, with nothing left out.
+func (r *resolver) hasProof() bool {
+	for _, s := range r.sources {
+		if s.steps < 0 {
+			return false
+		}
+	}
+	return !r.leftOut && !r.isDoubtful
 }

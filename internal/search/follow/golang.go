@@ -19,7 +19,6 @@ type goBlock struct{ around, from, to int }
 
 func (goRules) declare(s *source) {
 	g := goReader{source: s, namedTypes: map[int]*declaration{}, switched: map[int]int{}}
-	s.needsTags = needsTags(s.text[:s.at(0).start])
 	for i := range s.list {
 		for len(g.blocks) > 0 && g.blocks[len(g.blocks)-1].to <= i {
 			g.blocks = g.blocks[:len(g.blocks)-1]

@@ -1,8 +1,6 @@
 package follow
 
 import (
-	"bytes"
-	"go/build/constraint"
 	"path"
 	"regexp"
 	"slices"
@@ -60,7 +58,8 @@ func goImportsCalled(s *source, name string) []target {
 // mostGoImports bounds the work for each name. Imports come first in a file, and the largest programs' have about 200.
 const mostGoImports = 512
 
-func (g goRules) inPackage(r *resolver, s *source, owner, name string) []target {
+func (g goRules) inPackage(r *resolver, s *source, owner string, u use) []target {
+	name := u.name
 	if found := goImportsCalled(s, name); owner == "" && len(found) > 0 {
 		return found
 	}
@@ -82,37 +81,27 @@ func (g goRules) inFolder(r *resolver, q Query, folder string, withTests bool) [
 		q.Owner = asOwner(path.Base(folder)) // That leaves out methods, which might fill the page.
 	}
 	q.Folder = path.Clean(folder)
-	hits, _ := r.search(q)
-	found := r.declaredIn(g.worthReading(hits, owner, withTests), q.Name, ownedBy(owner))
-	slices.SortStableFunc(found, func(a, b target) int { return count(a.in.needsTags) - count(b.in.needsTags) })
+	hits, more := r.trySearch(q)
+	if more {
+		r.leftOut, q.Paths = true, r.platform.files()
+		hits = withoutRepeats(append(r.search(q), hits...))
+	}
+	found := r.declaredIn(g.worthReading(r, hits, owner, withTests), q.Name, ownedBy(owner))
+	slices.SortStableFunc(found, func(a, b target) int { return count(r.platform.builds(b.in)) - count(r.platform.builds(a.in)) })
 	return found
 }
 
-// usualTags are those of a plain build on the commonest platform.
-var usualTags = wordsOf("linux unix amd64 cgo gc")
-
-// needsTags reports whether what precedes a file's package clause keeps it out of a plain build.
-func needsTags(head []byte) bool {
-	const longest = 1024
-	_, rest, _ := bytes.Cut(head, []byte("//go:build "))
-	line, _, _ := bytes.Cut(rest[:min(len(rest), longest)], []byte("\n"))
-	rule, err := constraint.Parse("//go:build " + string(line))
-	return err == nil && !rule.Eval(func(tag string) bool { return usualTags[tag] || strings.HasPrefix(tag, "go1.") })
-}
-
-// worthReading drops the files that can't have the definition, and puts last those for less usual platforms.
-func (goRules) worthReading(hits []Hit, owner string, withTests bool) []Hit {
+// worthReading drops the files that can't have the definition, and puts last those for other platforms.
+func (goRules) worthReading(r *resolver, hits []Hit, owner string, withTests bool) []Hit {
 	hits = slices.DeleteFunc(hits, func(hit Hit) bool {
 		isWanted := func(line Line) bool { return isGoMethod(line) == (owner != "") }
 		return !withTests && strings.HasSuffix(hit.Path, "_test.go") || len(hit.Lines) < api.MaxDefinitions && !slices.ContainsFunc(hit.Lines, isWanted)
 	})
 	slices.SortStableFunc(hits, func(a, b Hit) int {
-		return count(otherPlatform.MatchString(a.Path)) - count(otherPlatform.MatchString(b.Path))
+		return count(r.platform.fitsName(b.Path)) - count(r.platform.fitsName(a.Path))
 	})
 	return hits
 }
-
-var otherPlatform = regexp.MustCompile(`_(windows|darwin|\w*bsd|solaris|aix|plan9|js|wasm)\.go$`)
 
 // inModule looks in this repository's modules and its vendor folder, in the repository that the path names, and then in all.
 func (g goRules) inModule(r *resolver, s *source, m *module, name string) []target {
@@ -146,8 +135,8 @@ func (g goRules) inModule(r *resolver, s *source, m *module, name string) []targ
 		},
 		func() []target {
 			q.Paths = `^(src|vendor)/` + literally(m.path) + `/[^/]+$`
-			hits, _ := r.search(r.elsewhere(q))
-			return r.declaredIn(r.inFirstRepo(g.worthReading(hits, "", false)), name, ownedBy(""))
+			hits := r.search(r.elsewhere(q))
+			return r.declaredIn(r.inFirstRepo(g.worthReading(r, hits, "", false)), name, ownedBy(""))
 		})
 }
 
@@ -187,7 +176,7 @@ func goModuleOf(r *resolver, s *source) (root, modulePath string) {
 
 // goModules returns a repository's go.mod files, each with its module's line.
 func goModules(r *resolver, repo string) []Hit {
-	hits, _ := r.search(Query{Repo: repo, Paths: `(^|/)go\.mod$`, Lines: `^module\s`})
+	hits := r.search(Query{Repo: repo, Paths: `(^|/)go\.mod$`, Lines: `^module\s`})
 	return slices.DeleteFunc(hits, func(hit Hit) bool { return len(hit.Lines) == 0 })
 }
 

@@ -110,5 +110,5 @@ func (g goRules) key(r *resolver, s *source, at int) ([]target, bool) {
 	if isMap := r.asContainer(literal).containers > 0; isMap {
 		return nil, false
 	}
-	return r.member(literal, name), true
+	return r.member(literal, use{name: name}), true
 }

@@ -42,10 +42,7 @@ func (r *resolver) describe(c *click, s *source, at int) {
 
 // namesPackage reports whether a token is a part of an import's path before the last, or of a package's name. Those have no definitions.
 func (s *source) namesPackage(at int) bool {
-	first := at
-	for s.isMember(first) {
-		first--
-	}
+	first := s.firstPart(at)
 	keyword := first - 1 - count(s.is(first-1, "static"))
 	return s.is(keyword, "package", "namespace") || s.is(keyword, "import", "use", "using") && s.isMember(at+1)
 }
@@ -87,6 +84,11 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	if len(candidates) <= api.MaxDefinitions || c.from != nil {
 		q.Lines = ""
 		hits, moreElsewhere := r.searchAnyway(r.elsewhere(q))
+		if moreElsewhere && c.from != nil {
+			q.Paths = c.from.paths()
+			inModule, _ := r.searchAnyway(r.elsewhere(q))
+			hits = withoutRepeats(append(inModule, hits...))
+		}
 		add(hits)
 		more = more || moreElsewhere
 	}
@@ -133,7 +135,7 @@ func meritsOf(other candidate, around surroundings, c click) []int {
 	ring := around.ringOf(other.File)
 	isOfRightSort := other.looksLikeMember() == (c.isMember && c.from == nil) || !c.isMember && around.impliesSelf
 	if ring == otherRepo {
-		return []int{count(isOfRightSort), 0, around.fit(other.File), other.likeness(c.qualifier), sharedFolders(other.Repo, around.Repo)}
+		return []int{count(isOfRightSort), 0, around.fit(other.File), other.likeness(c.qualifier), sharedFolders(other.Repo, around.repoName())}
 	}
 	isOutOfReach := linguist.IsTest(other.Path) && !linguist.IsTest(around.Path)
 	return []int{count(isOfRightSort), 1, count(!isOutOfReach), other.likeness(c.qualifier), int(ring), sharedFolders(other.Path, around.Path)}
@@ -157,7 +159,7 @@ func (c candidate) likeness(qualifier string) (most int) {
 	const shortest = 3 // A shorter name is the end of too many.
 	qualifier = plainly(qualifier)
 	file, _, _ := strings.Cut(path.Base(c.Path), ".")
-	for _, name := range []string{c.owner, goReceiverOf(c.Line), file, path.Base(path.Dir(c.Repo + "/" + c.Path))} {
+	for _, name := range []string{c.owner, goReceiverOf(c.Line), file, path.Base(path.Dir(c.repoName() + "/" + c.Path))} {
 		name = plainly(name)
 		switch {
 		case name == qualifier && name != "":

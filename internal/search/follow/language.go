@@ -26,15 +26,20 @@ type language struct {
 	lastBaseWins bool
 	// constructor is the name of the method that makes an instance, if all have the same.
 	constructor string
-	// overloads says that a field and several methods may share a name.
+	// overloads says that a type's methods may share a name with each other, and with those that it inherits.
 	overloads bool
+	// namespaceKeyword declares a package or a namespace. nestsNamespaces says that code sees the names of those around its own.
+	namespaceKeyword string
+	nestsNamespaces  bool
+	// closesScopes says that a function doesn't see the variables around it.
+	closesScopes bool
 	// sees is the furthest ring whose definitions a file can use by their bare names.
 	sees ring
 	// fieldLine is a regex for a line that defines a member which symbol: doesn't know. NAME stands for its name.
 	fieldLine string
 }
 
-// rules is the part of a language that takes code. Go and Python have their own, and all others share one.
+// rules is the part of a language that takes code. Go, Python and JavaScript have their own, and all others share one.
 type rules interface {
 	// declare fills in a file's declarations and imports.
 	declare(s *source)
@@ -50,7 +55,7 @@ type rules interface {
 	// inModule returns the definitions of a name in a module that a file imports. For "", it returns the module's own, if it has one.
 	inModule(r *resolver, s *source, m *module, name string) []target
 	// inPackage returns the definitions in other files that a file needs no import for. With an owner, they are that type's members.
-	inPackage(r *resolver, s *source, owner, name string) []target
+	inPackage(r *resolver, s *source, owner string, u use) []target
 }
 
 type words map[string]bool
@@ -95,7 +100,7 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\s+self\.NAME(:| = )|^    NAME(: [^,]*$| = )`,
 	},
 	symbols.JavaScript: {
-		rules:  &commonRules{imports: declareJavaScriptImports, declarers: wordsOf("var let const"), modulesAreFiles: true},
+		rules:  &javaScriptRules{},
 		family: "JavaScript,TypeScript,Vue,Svelte", sees: thisFile, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "await case catch class const default delete enum export extends finally function implements import in " +
 			"instanceof interface let new null switch throw try typeof var void yield"),
@@ -104,16 +109,18 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\s+(this\.NAME = |(public |readonly )+NAME\b|NAME\?: )`,
 	},
 	symbols.Java: {
-		rules:  &commonRules{imports: dottedImports("import"), typesComeFirst: true},
-		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		rules:            &commonRules{imports: dottedImports("import"), typesComeFirst: true},
+		namespaceKeyword: "package",
+		family:           onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "abstract assert case catch class default enum extends final finally implements import instanceof " +
 			"interface new null package private protected public static switch synchronized throw throws try volatile"),
 		builtins:  wordsOf("Integer Object Override String boolean byte char double float int long short var void"),
 		fieldLine: typedField,
 	},
 	symbols.Kotlin: {
-		rules:  &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "->"},
-		family: onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		rules:            &commonRules{imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "->"},
+		namespaceKeyword: "package",
+		family:           onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "as catch class fun import in interface is null object override package private throw try val var when"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit it"),
 		fieldLine: keywordField,
@@ -122,13 +129,15 @@ var languages = map[symbols.Grammar]*language{
 		rules: &commonRules{
 			imports: dottedImports("import"), declarers: wordsOf("val var"), afterArgumentName: '=', afterClosureParameters: "=>", hasScalaPatterns: true,
 		},
-		family: onTheJVM, sees: importedFile, impliesSelf: true, lastBaseWins: true, selves: wordsOf("this"), supers: wordsOf("super"),
+		namespaceKeyword: "package",
+		family:           onTheJVM, sees: importedFile, overloads: true, impliesSelf: true, lastBaseWins: true, selves: wordsOf("this"), supers: wordsOf("super"),
 		keywords:  wordsOf(commonKeywords + "_ case catch class def extends implicit import match new null object override package private throw trait try val var with yield"),
 		builtins:  wordsOf("Any Boolean Double Int Long String Unit"),
 		fieldLine: keywordField,
 	},
 	symbols.CSharp: {
-		rules:  &commonRules{imports: declareUsings, typesComeFirst: true, afterArgumentName: ':'},
+		rules:            &commonRules{imports: declareUsings, typesComeFirst: true, afterArgumentName: ':'},
+		namespaceKeyword: "namespace", nestsNamespaces: true,
 		family: "C#", sees: thisRepo, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
 		keywords: wordsOf(commonKeywords + "and as await case catch class const enum finally foreach goto in interface internal is namespace new not null or out " +
 			"override private protected public readonly ref static struct switch throw try typeof using"),
@@ -136,16 +145,17 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: typedField,
 	},
 	symbols.C: {
-		rules:  &commonRules{imports: includes(`#\s*(?:include|import)\s*["<]([^">\n]+)`), typesComeFirst: true},
+		rules:            &commonRules{imports: declareCImports, typesComeFirst: true},
+		namespaceKeyword: "namespace", nestsNamespaces: true,
 		family: "C,C++,Objective-C,Objective-C++", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"),
-		keywords: wordsOf(commonKeywords + "case const default enum extern goto namespace nullptr sizeof static struct switch throw typedef typename " +
+		keywords: wordsOf(commonKeywords + "case const default enum extern friend goto namespace nullptr sizeof static struct switch throw typedef typename " +
 			"union using volatile"),
 		builtins:  wordsOf("NULL auto bool char delete double float int long new short signed size_t unsigned void"),
 		fieldLine: `^\s+(struct|unsigned|const|int|char|long|bool|\w+_t)\b[\w ]*[ *]NAME[;\[]`,
 	},
 	symbols.Rust: {
 		rules:  &commonRules{imports: dottedImports("use"), declarers: wordsOf("let"), shadows: true},
-		family: "Rust", sees: importedFile, overloads: true, reopensTypes: true, selves: wordsOf("self Self"),
+		family: "Rust", namespaceKeyword: "mod", sees: importedFile, reopensTypes: true, selves: wordsOf("self Self"),
 		keywords: wordsOf(commonKeywords + "_ as async const dyn enum fn impl in let loop match mod move mut pub ref static struct trait type unsafe use where"),
 		builtins: wordsOf("Box Err None Ok Option Result Some String Vec bool char crate f32 f64 i8 i16 i32 i64 isize str super " +
 			"u8 u16 u32 u64 usize"),
@@ -153,25 +163,26 @@ var languages = map[symbols.Grammar]*language{
 	},
 	symbols.Swift: {
 		rules: &commonRules{
-			imports: includes(`import\s+(\w+)`), declarers: wordsOf("let var"), afterArgumentName: ':', afterClosureParameters: "in", importsWholeModules: true,
+			imports: declareSwiftImports, declarers: wordsOf("let var"), afterArgumentName: ':', afterClosureParameters: "in",
 		},
-		family: "Swift", constructor: "init", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self Self"), supers: wordsOf("super"),
+		family: "Swift", overloads: true, constructor: "init", sees: thisRepo, impliesSelf: true, reopensTypes: true, selves: wordsOf("self Self"), supers: wordsOf("super"),
 		keywords: wordsOf(commonKeywords + "_ as case catch class enum extension func guard import in is let nil private protocol public static struct " +
 			"switch throw throws try var"),
 		builtins:  wordsOf("Any Bool Double Int String Void any some"),
 		fieldLine: keywordField,
 	},
 	symbols.PHP: {
-		rules:  &commonRules{imports: dottedImports("use"), assignmentsDeclare: true},
-		family: "PHP", sees: thisRepo, selves: wordsOf("$this self static"), supers: wordsOf("parent"),
+		rules:  &commonRules{imports: dottedImports("use"), assignmentsDeclare: true, afterArgumentName: ':'},
+		family: "PHP", namespaceKeyword: "namespace", closesScopes: true, sees: thisRepo, selves: wordsOf("$this self static"), supers: wordsOf("parent"),
 		keywords: wordsOf(commonKeywords + "as case catch class const echo extends fn foreach function implements instanceof interface namespace new " +
 			"null private protected public readonly static switch throw trait try use"),
 		builtins:  wordsOf("array bool empty float int isset mixed string unset void"),
 		fieldLine: `^\s*(public|protected)\s[^(=]*\$NAME\b`,
 	},
 	symbols.Ruby: {
-		rules:  &commonRules{imports: includes(`require(?:_relative)?[ (]+["']([^"'\n]+)`), assignmentsDeclare: true},
-		family: "Ruby", constructor: "initialize", sees: thisRepo, lastBaseWins: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
+		rules:        &commonRules{imports: includes(`require(?:_relative)?[ (]+["']([^"'\n]+)`), assignmentsDeclare: true},
+		closesScopes: true,
+		family:       "Ruby", constructor: "initialize", sees: thisRepo, lastBaseWins: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("self"),
 		keywords: wordsOf("and begin case class def do else elsif end ensure false if in module next nil not or rescue return then true unless " +
 			"until when while yield"),
 		builtins: wordsOf("attr_accessor attr_reader extend include private puts raise require require_relative super"),

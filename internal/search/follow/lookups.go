@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
@@ -14,7 +15,7 @@ const (
 	mostFiles    = 24
 	mostPaths    = 512
 	// mostSteps counts the names and types that are looked at. It ends every cycle.
-	mostSteps = 200
+	mostSteps = 400
 	// A step goes through a file's declarations, so it counts once more for each declarationsPerStep of the largest file.
 	declarationsPerStep = 8000
 	// mostNamesakes is how many declarations of one name are looked at.
@@ -32,20 +33,30 @@ type resolver struct {
 	// home is the repository of the click. Others are searched only once mayLeave is set, and wouldLeave says that one wasn't.
 	home                 string
 	mayLeave, wouldLeave bool
+	platform             platform
 	pages                map[Query]page
 	texts                map[fileName][]byte
 	paths                map[string][]Hit
 	sources              map[fileName]*source
+	preprocessed         map[fileName]*preprocessed
 	steps, stepSize      int
 	// following holds the declarations whose meaning is being worked out.
 	following map[*declaration]bool
-	// leftOut says that some candidates weren't read, and isDoubtful that some step had to choose.
+	// leftOut says that some candidates weren't read, and isDoubtful that some step had no proof.
 	leftOut, isDoubtful bool
 }
+
+func (r *resolver) doubtIf(lacksProof bool) { r.isDoubtful = r.isDoubtful || lacksProof }
 
 type fileName struct{ repo, path string }
 
 func (f File) fullName() fileName { return fileName{f.Repo, f.Path} }
+
+// repoName leaves out the ref.
+func (f File) repoName() string {
+	name, _ := api.SplitLongName(f.Repo)
+	return name
+}
 
 // page is the answer to a Query.
 type page struct {
@@ -55,7 +66,7 @@ type page struct {
 
 func newResolver(code Code, home string) *resolver {
 	return &resolver{
-		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{},
+		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{}, preprocessed: map[fileName]*preprocessed{},
 		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{},
 	}
 }
@@ -63,11 +74,19 @@ func newResolver(code Code, home string) *resolver {
 // mayStep counts a step, and reports whether it is within the limit.
 func (r *resolver) mayStep() bool {
 	r.steps += r.stepSize
+	r.doubtIf(r.steps > mostSteps)
 	return r.steps <= mostSteps
 }
 
 // search is Code.Search within the click's limits. The caller may change the list.
-func (r *resolver) search(q Query) (hits []Hit, more bool) {
+func (r *resolver) search(q Query) []Hit {
+	hits, more := r.trySearch(q)
+	r.leftOut = r.leftOut || more
+	return hits
+}
+
+// trySearch is search for a caller that follows a cut page with a narrower query, or that draws no conclusion from it.
+func (r *resolver) trySearch(q Query) (hits []Hit, more bool) {
 	if !r.mayLeave && (q.Elsewhere || q.Repo != r.home) {
 		r.wouldLeave = true
 		return nil, false
@@ -93,7 +112,7 @@ func (r *resolver) searchAnyway(q Query) (hits []Hit, more bool) {
 func (r *resolver) firstFile(repo, stem string, endings ...string) []Hit {
 	find := r.locate
 	if repo != r.home {
-		hits, _ := r.search(Query{Repo: repo, Paths: "^" + literally(stem) + "(" + strings.ReplaceAll(literally(strings.Join(endings, " ")), " ", "|") + ")$"})
+		hits := r.search(Query{Repo: repo, Paths: "^" + literally(stem) + "(" + strings.ReplaceAll(literally(strings.Join(endings, " ")), " ", "|") + ")$"})
 		find = func(path string) []Hit { return best(hits, func(hit Hit) int { return count(hit.Path == path) }) }
 	}
 	for _, ending := range endings {
@@ -107,6 +126,7 @@ func (r *resolver) firstFile(repo, stem string, endings ...string) []Hit {
 func (r *resolver) locate(path string) []Hit {
 	found, isKnown := r.paths[path]
 	if isKnown || len(r.paths) >= mostPaths {
+		r.doubtIf(!isKnown)
 		return found
 	}
 	if file, exists := r.code.Locate(path); exists {
@@ -131,7 +151,7 @@ func (r *resolver) parse(file File, text []byte) *source {
 	const tokensPerDeclaration, declarationsPerToken, leastCapacity = 6, 2, 64
 	grammar, count := symbols.GrammarOf(file.Language), 0
 	r.code.Work(len(text), func() { count = countTokens(grammar, text) })
-	blank := source{File: file, language: languageOf(file), defaultExport: none}
+	blank := source{File: file, language: languageOf(file), grammar: grammar, defaultExport: none}
 	s, memory := new(blank), count*tokenMemory
 	for _, capacity := range []int{leastCapacity + count/tokensPerDeclaration, leastCapacity + count*declarationsPerToken} {
 		if !s.isFull() || !r.code.Hold(memory+capacity*declarationMemory) {
@@ -143,7 +163,7 @@ func (r *resolver) parse(file File, text []byte) *source {
 			s.rules.declare(s)
 		})
 	}
-	r.sources[file.fullName()] = s
+	r.sources[file.fullName()], r.texts[file.fullName()] = s, text
 	r.leftOut = r.leftOut || s.isFull() || s.steps < 0
 	r.stepSize = max(r.stepSize, 1+len(s.declarations)/declarationsPerStep)
 	return s
@@ -156,7 +176,7 @@ func (r *resolver) open(hits []Hit) (opened []*source) {
 		switch {
 		case s != nil:
 			opened = append(opened, s)
-		case i >= filesPerName || len(r.texts) >= mostFiles:
+		case i >= filesPerName || len(r.sources) > mostFiles:
 			r.leftOut = true
 		default:
 			text := r.read(hit.File)
@@ -187,15 +207,15 @@ func ownedBy(owner string) func(*declaration) bool {
 	return func(d *declaration) bool { return d.owner == owner }
 }
 
-// best returns those of the hits that have the highest score, unless that is zero.
-func best(hits []Hit, score func(Hit) int) (kept []Hit) {
+// best returns those of some candidates that have the highest score, unless that is zero.
+func best[T any](candidates []T, score func(T) int) (kept []T) {
 	highest := 1
-	for _, hit := range hits {
-		switch n := score(hit); {
+	for _, one := range candidates {
+		switch n := score(one); {
 		case n > highest:
-			highest, kept = n, []Hit{hit}
+			highest, kept = n, []T{one}
 		case n == highest:
-			kept = append(kept, hit)
+			kept = append(kept, one)
 		}
 	}
 	return kept

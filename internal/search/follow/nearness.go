@@ -49,7 +49,7 @@ func plainly(name string) string { return withoutJoiners.Replace(strings.ToLower
 
 // fit counts the parts of the best-fitting import that a file's repository and path have, in order. It is zero without the last part.
 func (a surroundings) fit(file File) (most int) {
-	names := partsOf(file.Repo + "/" + strings.TrimSuffix(file.Path, path.Ext(file.Path)))
+	names := partsOf(file.repoName() + "/" + strings.TrimSuffix(file.Path, path.Ext(file.Path)))
 	for _, parts := range a.modules {
 		count, before := 0, len(names)
 		for _, part := range slices.Backward(parts) {
@@ -105,12 +105,16 @@ func (a surroundings) search(run func(Query) ([]Hit, bool), q Query) (hits []Hit
 		imported, _ := run(q)
 		near = append(near, imported...)
 	}
+	return withoutRepeats(append(near, hits...)), true
+}
+
+func withoutRepeats(hits []Hit) []Hit {
 	seen := map[File]bool{}
-	return slices.DeleteFunc(append(near, hits...), func(hit Hit) bool {
+	return slices.DeleteFunc(hits, func(hit Hit) bool {
 		isRepeat := seen[hit.File]
 		seen[hit.File] = true
 		return isRepeat
-	}), true
+	})
 }
 
 // importedPaths returns a regex for the files that are called as an import is, or are directly in such a folder.
@@ -122,4 +126,23 @@ func (a surroundings) importedPaths() string {
 		}
 	}
 	return `(^|/)(` + strings.Join(names, "|") + `)[./][^/]+$`
+}
+
+// searchNear is surroundings.search for a resolver. It returns the furthest ring of which it has every hit.
+func (r *resolver) searchNear(around surroundings, q Query) (hits []Hit, whole ring) {
+	whole = thisRepo
+	hits, _ = around.search(func(q Query) ([]Hit, bool) {
+		hits, more := r.trySearch(q)
+		switch {
+		case !more:
+		case q.Folder != "":
+			whole = thisFile
+		case q.Paths != "":
+			whole = max(whole, thisPackage)
+		default:
+			whole = importedFile
+		}
+		return hits, more
+	}, q)
+	return hits, whole
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"path"
 	"regexp"
@@ -14,7 +15,7 @@ func (p *pythonReader) moduleBetween(before, last int) *module {
 	if p.is(last, "import") {
 		end = p.at(last).start
 	}
-	return &module{strings.TrimSpace(string(p.text[start:min(max(start, end), start+longestName)]))}
+	return &module{path: strings.TrimSpace(string(p.text[start:min(max(start, end), start+longestName)]))}
 }
 
 // declareParts lets each part of a module's name lead to that module.
@@ -36,7 +37,7 @@ func (p *pythonReader) readImport(keyword int) {
 		if p.is(last+1, "as") {
 			p.bind(last+2, imported).module = whole
 		} else {
-			p.bind(first, imported).module = &module{p.spelling(first)}
+			p.bind(first, imported).module = &module{path: p.spelling(first)}
 		}
 		p.declareParts(first-1, last+1)
 	}
@@ -73,7 +74,7 @@ func (p *pythonReader) readFromImport(from int) {
 	}
 }
 
-func (p pythonRules) inPackage(r *resolver, s *source, owner, name string) []target {
+func (p pythonRules) inPackage(r *resolver, s *source, owner string, u use) []target {
 	if owner != "" {
 		return nil
 	}
@@ -81,11 +82,18 @@ func (p pythonRules) inPackage(r *resolver, s *source, owner, name string) []tar
 		if !r.mayStep() {
 			break
 		}
-		if found := p.atTopOf(r, p.filesOf(r, s, m), name); len(found) > 0 {
+		if found := p.atTopOf(r, p.filesOf(r, s, m), u.name); len(found) > 0 {
+			r.doubtIf(strings.HasPrefix(u.name, "_") || !found[0].in.mayList(u.name))
 			return found
 		}
 	}
 	return nil
+}
+
+// mayList reports whether "import *" may give a module's name: it has no __all__, or has the name in quotes.
+func (s *source) mayList(name string) bool {
+	has := func(text string) bool { return bytes.Contains(s.text, []byte(text)) }
+	return !has("\n__all__") && !bytes.HasPrefix(s.text, []byte("__all__")) || has(`"`+name+`"`) || has("'"+name+"'")
 }
 
 // inModule looks among what the module defines and imports, and then among the modules of its package.
@@ -109,7 +117,7 @@ func (p pythonRules) atTopOf(r *resolver, files []*source, name string) []target
 		// A package may import its own module by that name.
 		found := file.named(name, func(d *declaration) bool { return d.isAtTop() && (d.role != imported || !r.following[d]) })
 		if len(found) == 0 {
-			found = p.inPackage(r, file, "", name)
+			found = p.inPackage(r, file, "", use{name: name})
 		}
 		if len(found) > 0 {
 			return found
@@ -159,10 +167,10 @@ func (p pythonRules) filesOf(r *resolver, s *source, m *module) []*source {
 func (pythonRules) underRoots(r *resolver, s *source, file string) []Hit {
 	rootOf := func(hit Hit) string { return strings.TrimSuffix(pythonEnding.ReplaceAllString(hit.Path, ""), file) }
 	q := Query{Repo: s.Repo, Paths: `(^|/)` + literally(file) + pythonEndings}
-	hits, more := r.search(q)
+	hits, more := r.trySearch(q)
 	if more {
 		q.Paths = `(` + usualRoots + `|^` + literally(folderOf(s.Path)) + `)` + literally(file) + pythonEndings
-		hits, _ = r.search(q)
+		hits = r.search(q)
 	}
 	var doubtful []string
 	for _, hit := range hits {
@@ -172,7 +180,7 @@ func (pythonRules) underRoots(r *resolver, s *source, file string) []Hit {
 	}
 	var packages []Hit
 	if len(doubtful) > 0 {
-		packages, _ = r.search(Query{Repo: s.Repo, Paths: `^(` + strings.Join(doubtful, "|") + `)__init__\.py$`})
+		packages = r.search(Query{Repo: s.Repo, Paths: `^(` + strings.Join(doubtful, "|") + `)__init__\.py$`})
 	}
 	hits = best(hits, func(hit Hit) int {
 		root := rootOf(hit)
@@ -188,6 +196,6 @@ func (pythonRules) underRoots(r *resolver, s *source, file string) []Hit {
 	if len(hits) > 0 {
 		return hits
 	}
-	hits, _ = r.search(r.elsewhere(Query{Paths: usualRoots + literally(file) + pythonEndings}))
+	hits = r.search(r.elsewhere(Query{Paths: usualRoots + literally(file) + pythonEndings}))
 	return r.inFirstRepo(hits)
 }

@@ -1,6 +1,11 @@
 package follow
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/spur-search/spur/internal/search/symbols"
+)
 
 // resolveNearFirst resolves the name at a token. It searches other repositories only if it can't do without.
 func (r *resolver) resolveNearFirst(s *source, at int) []target {
@@ -8,13 +13,19 @@ func (r *resolver) resolveNearFirst(s *source, at int) []target {
 	if len(found) > 0 || !r.wouldLeave {
 		return found
 	}
-	r.mayLeave, r.steps = true, 0
+	r.mayLeave, r.steps, r.isDoubtful = true, 0, false
 	return r.resolve(s, at)
 }
 
 // resolve returns the declarations that the name at a token stands for, or nil if it can't tell.
 func (r *resolver) resolve(s *source, at int) []target {
-	return r.pastImports(r.bindings(s, at))
+	bound := r.bindings(s, at)
+	found := r.pastImports(bound)
+	if len(bound) > 0 && bound[0].role == imported && s.overloads && s.declaredAt(at) == nil {
+		u := s.useAt(at)
+		return r.fittingUse(u, u.admitted(found))
+	}
+	return found
 }
 
 // bindings is resolve, but stops at an import.
@@ -30,32 +41,45 @@ func (r *resolver) bindings(s *source, at int) []target {
 	case d.from > at: // Go's "a, err :=" may use an earlier err of the same scope.
 		return s.named(name, func(other *declaration) bool { return other.scope == d.scope && other.name <= at })
 	}
+	u := s.useAt(at)
 	if s.isMember(at) {
-		of := r.valueOf(s, at-1, 0)
-		found := r.member(of, name)
-		if len(found) == 0 && name == "new" { // in Ruby
-			found = r.member(of, s.constructor)
-		}
-		return s.fittingUse(at, found)
+		return r.checkBuild(u, r.fittingUse(u, r.qualified(u)))
 	}
 	if found, isKey := s.key(r, s, at); isKey {
 		return found
 	}
-	return s.fittingUse(at, r.lookUp(s, at, name))
+	found := r.checkBuild(u, r.fittingUse(u, r.lookUp(u)))
+	if len(found) == 0 || s.selves[name] {
+		return found
+	}
+	return append(found, r.checkScope(u, found[0])...)
 }
 
-// fittingUse chooses among overloads, by whether the name at a token is called, and with how many arguments.
-func (s *source) fittingUse(at int, targets []target) []target {
-	if !s.overloads || len(targets) < 2 || len(targets) > mostNamesakes {
-		return targets
+// qualified finds the b of a.b.
+func (r *resolver) qualified(u use) []target {
+	s, before := u.in, u.at-1
+	// Within a string, brackets have no tokens, so the name before f(a).b isn't its qualifier.
+	if s.kind(u.at) == embedded && (s.at(before).end > s.at(u.at).start || bytes.ContainsAny(s.text[s.at(before).end:s.at(u.at).start], ")]}\"'`,({")) {
+		return nil
 	}
-	isCall := s.kind(at+1) == '('
-	targets = preferring(targets, func(t target) bool { return (t.role == function) == isCall })
-	if !isCall {
-		return targets
+	of := r.valueOf(s, before, 0)
+	found := r.member(of, u)
+	if len(found) == 0 && u.name == "new" { // in Ruby
+		found = r.member(of, use{name: s.constructor})
 	}
-	arguments := s.countItems(at + 1)
-	return preferring(targets, func(t target) bool { return t.in.countItems(t.name+1) == arguments })
+	r.doubtIf(len(found) > 0 && (of.isWrapped && !s.isAfter(u.at, "->") && !s.isAfter(u.at, "?.") || s.isNarrowed(before)))
+	return found
+}
+
+// checkBuild notes a doubt if what C's preprocessor does decides whether a use means its first target.
+func (r *resolver) checkBuild(u use, targets []target) []target {
+	if u.in.grammar == symbols.C && len(targets) > 0 {
+		t := targets[0]
+		isLater := t.isMacro && t.in == u.in && t.name > u.at
+		isUncalled := t.isMacro && t.in.isBefore(t.name, "(") && u.position != asCall && u.in.kind(u.at) != embedded
+		r.doubtIf(isLater || isUncalled || r.isConditional(t.in, t.name, u))
+	}
+	return targets
 }
 
 // preferring returns the targets for which a test holds, or all of them if it holds for none.
@@ -66,29 +90,25 @@ func preferring(targets []target, holds func(target) bool) []target {
 	return slices.DeleteFunc(targets, func(t target) bool { return !holds(t) })
 }
 
-// lookUp finds a bare name as it is seen at a token: in the file's scopes, in the enclosing type, and then in the package.
-func (r *resolver) lookUp(s *source, at int, name string) []target {
-	if s.selves[name] {
-		return r.self(s, at).asTargets()
+// lookUp finds a bare name: in its function's scopes, in the types around it, at the file's top, and then in the package.
+func (r *resolver) lookUp(u use) []target {
+	s := u.in
+	if s.selves[u.name] {
+		return r.self(s, u.at).asTargets()
 	}
-	if found := s.visible(name, at); len(found) > 0 {
-		return found
-	}
+	found := s.visible(u)
 	// Many packages of Go define these two, which came late to the language.
-	if s.keywords[name] || s.builtins[name] && name != "min" && name != "max" {
+	if len(found) == 0 && (s.keywords[u.name] || s.builtins[u.name] && u.name != "min" && u.name != "max") {
 		return nil
 	}
-	inherited := func() []target {
-		if !s.impliesSelf {
-			return nil
-		}
-		return r.member(r.self(s, at), name)
+	scope := wholeFile
+	if len(found) > 0 {
+		scope = found[0].scope
 	}
-	inPackage := func() []target { return s.inPackage(r, s, "", name) }
-	if looksLikeType(name) && (s.kind(at+1) != '(' || s.is(at-1, "new")) {
-		return firstFound(inPackage, inherited)
-	}
-	return firstFound(inherited, inPackage)
+	return firstFound(
+		func() []target { return r.inTypesAround(u, scope) },
+		func() []target { return found },
+		func() []target { return s.inPackage(r, s, "", u) })
 }
 
 func firstFound(lookups ...func() []target) []target {
@@ -118,6 +138,7 @@ func (r *resolver) pastImports(targets []target) (found []target) {
 		if len(led) == 0 && t.original == "" {
 			led = []target{t}
 		}
+		r.doubtIf(len(led) == 0 && len(targets) > 1)
 		if len(led) > 0 && !slices.Contains(found, led[0]) {
 			found = append(found, led...)
 		}
@@ -135,32 +156,58 @@ func (r *resolver) followImport(t target) []target {
 }
 
 // member returns the declarations of a name in a module, or in a type or those that it inherits from.
-func (r *resolver) member(of value, name string) []target {
+func (r *resolver) member(of value, u use) []target {
 	switch {
-	case name == "" || of.in == nil || of.containers > 0 || !r.mayStep():
+	case u.name == "" || of.in == nil || of.containers > 0 || !r.mayStep():
 		return nil
 	case of.module != nil:
-		return of.in.inModule(r, of.in, of.module, name)
+		return of.in.inModule(r, of.in, of.module, u.name)
 	case r.following[of.class]:
 		return nil
 	}
 	s, class := of.in, of.class
+	var own []target
 	if !of.isSuper {
-		owner := s.spelling(class.name)
-		found := s.named(name, func(d *declaration) bool { return d.owner == owner && (d.parent == class.name || d.parent == none) })
-		if len(found) == 0 && !s.keywords[owner] {
-			found = s.inPackage(r, s, owner, name)
-		}
-		if len(found) > 0 {
-			return found
-		}
+		own = r.ownMembers(s, class, u)
 	}
 	r.following[class] = true
 	defer delete(r.following, class)
-	if found := r.inherited(s, class, name); len(found) > 0 {
+	if len(own) > 0 {
+		return r.withInherited(own, of, u)
+	}
+	if found := r.inherited(s, class, u); len(found) > 0 {
 		return found
 	}
-	return r.member(r.typeValue(s, class.typed, 0), name)
+	return r.member(r.typeValue(s, class.typed, 0), u)
+}
+
+// ownMembers returns those that a type has of a name, in its own file and in any that adds to it.
+func (r *resolver) ownMembers(s *source, class *declaration, u use) []target {
+	owner := s.spelling(class.name)
+	found := u.admitted(s.named(u.name, func(d *declaration) bool { return d.owner == owner && (d.parent == class.name || d.parent == none) }))
+	mayHaveOverloads := len(found) > 0 && found[0].role == function && s.reopensTypes && (s.overloads || s.grammar == symbols.C)
+	if (len(found) == 0 || mayHaveOverloads) && !s.keywords[owner] {
+		elsewhere := u.admitted(s.inPackage(r, s, owner, u))
+		found = append(found, slices.DeleteFunc(elsewhere, func(t target) bool { return slices.Contains(found, t) })...)
+	}
+	if !s.reopensTypes {
+		return found
+	}
+	return slices.DeleteFunc(found[:min(len(found), mostNamesakes)], func(t target) bool { return !r.mayAddTo(target{s, class}, t) })
+}
+
+// mayAddTo reports whether a member, whose owner is called as a type is, may be that type's and not a namesake's.
+func (r *resolver) mayAddTo(of, member target) bool {
+	switch {
+	case member.in == of.in && member.parent == of.name:
+		return true
+	case member.parent != none:
+		reopens := of.in.grammar == symbols.Ruby || of.hasModifier("partial")
+		return reopens && member.home() == of.home()+"."+member.owner
+	}
+	owner := r.ownerOf(member)
+	r.doubtIf(owner.class == nil)
+	return owner.class == nil || owner.class == of.declaration
 }
 
 // argument resolves the name that a call gives an argument: to a parameter of the function or the constructor, or to the class's field.
@@ -179,6 +226,7 @@ func (r *resolver) argument(s *source, at int) []target {
 	}
 	made := r.valueOfAny(called, 0)
 	return firstFound(
-		func() []target { return parameterOf(r.member(made, s.constructor)) },
-		func() []target { return r.member(made, name) })
+		func() []target { return parameterOf(r.member(made, use{name: s.constructor})) },
+		func() []target { return parameterOf(r.member(made, use{name: s.spelling(s.around(at) - 1)})) },
+		func() []target { return r.member(made, use{name: name}) })
 }

@@ -5,23 +5,28 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // source is a file that has been read. One that was too large to parse has no tokens.
 type source struct {
 	File
 	*language
+	grammar symbols.Grammar
 	tokens
 	declarations []*declaration
 	// imports has every module that the file names, and wildcards those of which it sees all names.
 	imports, wildcards []*module
 	// capacity is how many declarations and imports it has memory for. Later ones are dropped.
 	capacity int
-	// packageName is set in Go, and needsTags if a plain build leaves the file out.
+	// packageName is set in Go.
 	packageName string
-	needsTags   bool
 	// defaultExport is the name that a JavaScript module stands for, or none.
 	defaultExport int
+	// functionBodies has, for the brace of each function of JavaScript, its arrow or the token before its parameters.
+	functionBodies map[int]int
+	// namespaces has the outer ones first.
+	namespaces []namespace
 }
 
 // role says what a declaration declares.
@@ -31,6 +36,7 @@ const (
 	variable role = iota // also a constant, a parameter or a field
 	function
 	class // any type
+	typeParameter
 	imported
 	label
 )
@@ -62,6 +68,7 @@ type declaration struct {
 	isAlsoUse bool
 	// isAlsoLocal says that a member is a parameter too.
 	isAlsoLocal bool
+	isMacro     bool
 }
 
 // visibility is a run of tokens in a scope, which goes by its first token. The zero value is nowhere.
@@ -76,9 +83,13 @@ func (d *declaration) isAtTop() bool { return d.scope == wholeFile }
 
 func (s *source) isFull() bool { return len(s.declarations)+len(s.imports) >= s.capacity }
 
+func newDeclaration(name int, role role, where visibility) *declaration {
+	return &declaration{name: name, role: role, visibility: where, parent: none, body: none, end: none, typed: none, value: none}
+}
+
 // declare adds a declaration, for the caller to fill in.
 func (s *source) declare(name int, role role, where visibility) *declaration {
-	d := &declaration{name: name, role: role, visibility: where, parent: none, body: none, end: none, typed: none, value: none}
+	d := newDeclaration(name, role, where)
 	if s.kind(name) == word && !s.isFull() {
 		s.declarations = append(s.declarations, d)
 	}
@@ -101,7 +112,7 @@ func (s *source) declareImport(name int, from *module, original string) *declara
 
 // addModule notes that the file imports a module.
 func (s *source) addModule(path string) *module {
-	m := &module{path[:min(len(path), longestName)]}
+	m := &module{path: path[:min(len(path), longestName)]}
 	if !s.isFull() {
 		s.imports = append(s.imports, m)
 	}
@@ -135,25 +146,29 @@ func (s *source) declaredAt(i int) *declaration {
 	return nil
 }
 
-// visible returns the declarations that a bare name has at a token, in the innermost scope that has any.
-func (s *source) visible(name string, at int) (found []target) {
-	body := s.enclosing(at, function, class)
-	for _, t := range s.named(name, func(d *declaration) bool { return d.from <= at && at < d.to && d.role != label }) {
+// visible returns the declarations that a bare name has, in the innermost scope that has any.
+func (s *source) visible(u use) (found []target) {
+	body := s.enclosing(u.at)
+	for _, t := range u.admitted(s.named(u.name, func(d *declaration) bool { return d.from <= u.at && u.at < d.to && d.role != label })) {
 		switch {
 		case t.owner != "" && !t.isAlsoLocal && !s.impliesSelf && (body == nil || body.name != t.parent):
+		case s.closesScopes && t.role == variable && t.end == none && body != nil && (t.name < body.name || t.name >= body.end):
 		case len(found) == 0 || t.scope > found[0].scope:
 			found = append(found[:0], t)
 		case t.scope == found[0].scope:
 			found = append(found, t)
 		}
 	}
-	return found
+	if len(found) == 0 || !found[0].isAtTop() || len(s.namespaces) < 2 {
+		return found
+	}
+	return best(found[:min(len(found), mostNamesakes)], func(t target) int { return s.reach(u.at, s.namespaceAt(t.name)) })
 }
 
-// enclosing returns the innermost declaration, in one of two roles, whose body holds a token, or nil.
-func (s *source) enclosing(at int, either, or role) (inner *declaration) {
+// enclosing returns the innermost function or type whose body holds a token, or nil.
+func (s *source) enclosing(at int) (inner *declaration) {
 	for _, d := range s.declarations {
-		if d.body <= at && at < d.end && (d.role == either || d.role == or) && (inner == nil || d.body > inner.body) {
+		if d.body <= at && at < d.end && (d.role == function || d.role == class) && (inner == nil || d.body > inner.body) {
 			inner = d
 		}
 	}
@@ -173,7 +188,11 @@ func (t target) definition() Definition {
 }
 
 // module is a package, a namespace or a file, as an import spells it.
-type module struct{ path string }
+type module struct {
+	path string
+	// at is the token at which it is written, in the languages where a path may be relative to that.
+	at int
+}
 
 // parts returns the names in the path. Those that only say where it starts are left out.
 func (m *module) parts() []string {
@@ -195,10 +214,10 @@ func (m *module) lastPart() string {
 
 // child returns the module of a name within this one.
 func (m *module) child(name string) *module {
-	return &module{strings.TrimSuffix(m.path, ".") + "." + name}
+	return &module{strings.TrimSuffix(m.path, ".") + "." + name, m.at}
 }
 
 // asModule returns a file as the definition of a module, given the path by which it would import itself. Its line is the first.
 func (s *source) asModule(path string) target {
-	return target{s, &declaration{name: none, role: imported, module: &module{path}}}
+	return target{s, &declaration{name: none, role: imported, module: &module{path: path}}}
 }

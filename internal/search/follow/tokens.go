@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type token struct {
 	partner, around      int32
 	kind                 byte
 	startsLine, isMember bool
+	// isInTag marks the name of an element or an attribute of JSX.
+	isInTag bool
 }
 
 // tokens is a text's code. Methods take and return indexes of tokens, and any index is safe.
@@ -76,7 +79,7 @@ func readTokens(g symbols.Grammar, text []byte, count int) tokens {
 		}
 		for ; len(names) > 0 && names[0].start < t.end; names = names[1:] {
 			if t.kind == word {
-				names[0].kind, names[0].startsLine = word, t.startsLine
+				names[0].kind, names[0].startsLine, names[0].isInTag = word, t.startsLine, outer.InTag
 			}
 			t.startsLine = false
 			ts.addName(names[0])
@@ -95,6 +98,10 @@ func readTokens(g symbols.Grammar, text []byte, count int) tokens {
 // addName puts a member in the place of its sign, and of the mark before that in a?.b.
 func (ts *tokens) addName(name token) {
 	last := len(ts.list) - 1
+	if ts.kind(last) == '#' && ts.at(last).end == name.start { // JavaScript's #name
+		ts.list, name.startsLine = ts.list[:last], ts.startsLine(last)
+		last--
+	}
 	if name.isMember && ts.isAny(last, '.', '\\', arrow, symbols.ScopeToken) {
 		if ts.isAny(last-1, '?', '!', '&') && ts.touches(last-1) {
 			last--
@@ -243,7 +250,7 @@ func (ts *tokens) endOfStatement(i int) int {
 }
 
 // longestAngles is the tokens that a list of type arguments may have. Any < may be a comparison, which has no partner.
-const longestAngles = 64
+const longestAngles = 256
 
 // otherAngle returns the partner of a < or a > around type arguments, or none.
 func (ts *tokens) otherAngle(i int) int {
@@ -251,21 +258,104 @@ func (ts *tokens) otherAngle(i int) int {
 	if ts.kind(i) == '>' {
 		step = -1
 	}
-	for n := range longestAngles {
-		j := i + n*step
-		switch ts.kind(j) {
-		case '<':
-			depth++
-		case '>':
-			depth--
-		case ';', '{', '}', '(', ')', nothing:
+	for range longestAngles {
+		isDoubled := ts.kind(i) == ts.kind(i+1) && ts.touches(i)
+		switch {
+		case ts.isAny(i, ';', nothing), ts.isAny(i, '<', '&', '|') && isDoubled && !ts.isAny(i+2, '>', ',', '.'), ts.kind(i) == '<' && ts.kind(i+1) == '=':
 			return none
+		case ts.kind(i) == '<':
+			depth++
+		case ts.kind(i) == '>':
+			depth--
+		case ts.opens(i) || ts.closes(i):
+			opener := min(i, ts.partner(i))
+			isBlock := ts.kind(opener) == '{' && ts.isAny(opener-1, word, ')', '>') && !ts.is(opener-1, "extends", "keyof", "readonly")
+			if ts.opens(i) != (step > 0) || isBlock {
+				return none
+			}
+			i = ts.partner(i)
 		}
 		if depth == 0 {
-			return j
+			return i
 		}
+		i += step
 	}
 	return none
+}
+
+// pastTypeArguments returns the token after "name" or "name<A, B>".
+func (ts *tokens) pastTypeArguments(name int) int {
+	if ts.kind(name+1) == '<' && ts.touches(name) {
+		return max(name, ts.otherAngle(name+1)) + 1
+	}
+	return name + 1
+}
+
+// isAfter and isBefore report whether some text stands right before a token, and right after it. Names in strings have no other neighbours.
+func (ts *tokens) isAfter(i int, sign string) bool {
+	return bytes.HasSuffix(ts.text[:ts.at(i).start], []byte(sign))
+}
+
+func (ts *tokens) isBefore(i int, sign string) bool {
+	return bytes.HasPrefix(ts.text[ts.at(i).end:], []byte(sign))
+}
+
+// firstPart returns the a of a.b.c, given its c.
+func (ts *tokens) firstPart(last int) int {
+	first := last
+	for ts.isMember(first) && last-first < longestPattern {
+		first--
+	}
+	return first
+}
+
+// startOfLine returns the first token of the line that another is on, or one that is far before it.
+func (ts *tokens) startOfLine(i int) int {
+	first := i
+	for !ts.startsLine(first) && i-first < longestPattern {
+		first--
+	}
+	return first
+}
+
+// groupsAround yields the openers of the groups that a token is in, the innermost first.
+func (ts *tokens) groupsAround(i int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for opener := ts.around(i); opener != none && ts.steps >= 0; opener = ts.around(opener) {
+			ts.steps--
+			if !yield(opener) {
+				return
+			}
+		}
+	}
+}
+
+// endOfBraces returns the end of the innermost braces around a token, or of the text.
+func (ts *tokens) endOfBraces(i int) int {
+	for opener := range ts.groupsAround(i) {
+		if ts.kind(opener) == '{' {
+			return ts.partner(opener)
+		}
+	}
+	return len(ts.list)
+}
+
+// endOfExpression returns the token after the expression that begins at one. A new line ends it where a semicolon could be left out.
+func (ts *tokens) endOfExpression(first int) int {
+	angle, conditions := none, 0
+	return ts.until(first, func(i int) bool {
+		if ts.kind(i) == '<' && i > angle && (ts.touches(i-1) || ts.touches(i) || ts.startsLine(i+1)) {
+			angle = ts.otherAngle(i)
+		}
+		if i <= angle {
+			return false
+		}
+		conditions += count(ts.kind(i) == '?' && ts.kind(i-1) != '?' && !ts.isAny(i+1, '?', '.')) - count(ts.kind(i) == ':')
+		followsType := i == angle+1 && ts.startsLine(i) && ts.kind(i) == word
+		isNewStatement := i > first && ts.beginsStatement(i) && ts.kind(i) == word && !ts.is(i, "as", "in", "instanceof", "satisfies") && !ts.is(i-1, "new", "await")
+		closesArguments := ts.kind(i) == '>' && (ts.touches(i-1) || ts.startsLine(i)) && ts.otherAngle(i) != none
+		return ts.isAny(i, ',', ';') || conditions < 0 || followsType || isNewStatement || closesArguments
+	})
 }
 
 // endOfParameter returns the next comma that isn't among a type's arguments.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // value is what is known of an expression: a module, or a type. A type and its instances are one value, and a function is
@@ -20,6 +22,8 @@ type value struct {
 	maps uint64
 	// isSuper leaves out the type's own members.
 	isSuper bool
+	// isWrapped says that it is still in a type that has members of its own, such as an Option.
+	isWrapped bool
 }
 
 func (v value) asTargets() []target {
@@ -45,14 +49,16 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 	case word, embedded:
 		return r.valueOfName(s, last, result)
 	case '?', '!':
-		return r.valueOf(s, last-1, result)
+		v := r.valueOf(s, last-1, result)
+		v.isWrapped = false
+		return v
 	case '>':
 		return r.valueOf(s, s.otherAngle(last)-1, result)
 	case ')':
 		if s.followsOperand(opener) {
 			return r.valueOf(s, opener-1, result)
 		}
-		return r.valueOf(s, s.endOfValue(s, opener+1), result)
+		return r.valueFrom(s, opener+1, result)
 	case ']':
 		if !s.followsOperand(opener) {
 			return value{}
@@ -67,6 +73,15 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 		return r.elementOf(indexed)
 	}
 	return value{}
+}
+
+// valueFrom evaluates the expression that begins with a token. Of several operands it takes the last, which only in Go has the type of all.
+func (r *resolver) valueFrom(s *source, first, result int) value {
+	last := s.endOfValue(s, first)
+	v := r.valueOf(s, last, result)
+	r.doubtIf(v.in != nil && s.grammar != symbols.Go && !s.isOneOperand(first, last))
+	v.isWrapped = v.isWrapped && !s.is(first, "await")
+	return v
 }
 
 // keepsTypeInBrackets reports whether the brackets after a name change nothing.
@@ -98,22 +113,34 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 	switch rest := s.text[s.at(at).end:]; {
 	case v.in != nil:
 	case s.isMember(at) && unwrappers[name]:
-		return r.valueOf(s, at-1, 0)
+		v = r.valueOf(s, at-1, 0)
+		r.doubtIf(v.in != nil && !v.isWrapped && !s.is(at, "new", "clone", "await"))
+		v.isWrapped = v.isWrapped && s.is(at, "await", "clone", "as_ref", "as_mut", "lock")
 	case bytes.HasPrefix(rest, []byte("::")) && !looksLikeType(name), bytes.HasPrefix(rest, []byte(`\`)) && s.isMember(at+1): // a namespace, which needs no import
-		return value{in: s, module: &module{name}}
+		return value{in: s, module: &module{dottedPath(s, "", s.firstPart(at), at+1), at}}
 	}
 	return v
 }
 
-// valueOfAny returns the first value that is known among a name's declarations.
-func (r *resolver) valueOfAny(targets []target, result int) value {
-	for _, t := range targets {
-		if v := r.valueOfTarget(t, result); v.in != nil {
-			r.isDoubtful = r.isDoubtful || targets[0].in != targets[len(targets)-1].in
-			return v
+// valueOfAny returns the first value that is known among a name's declarations. It is in doubt if a later one differs.
+func (r *resolver) valueOfAny(targets []target, result int) (first value) {
+	const mostCompared = 4
+	for i, t := range targets {
+		if first.in != nil && i >= mostCompared {
+			r.doubtIf(t.role == function)
+			break
+		}
+		v := r.valueOfTarget(t, result)
+		if first.in == nil {
+			first = v
+		}
+		r.doubtIf(first.in != nil && (v.in != nil || t.role == function) && v.class != first.class || i > 0 && v.in != nil && t.in != targets[0].in)
+		if isDeclared := t.role == variable && (t.typed != none || t.in.grammar == symbols.Go); isDeclared && i == 0 {
+			r.doubtIf(first.in != nil && t.in != targets[len(targets)-1].in)
+			break
 		}
 	}
-	return value{}
+	return first
 }
 
 func (r *resolver) valueOfTarget(t target, result int) value {
@@ -137,11 +164,14 @@ func (r *resolver) valueOfTarget(t target, result int) value {
 	}
 	v := r.typeValue(s, t.typed, result)
 	if v.in == nil && t.value != none {
-		v = r.valueOf(s, s.endOfValue(s, t.value), max(result, int(t.result)))
+		v = r.valueFrom(s, t.value, max(result, int(t.result)))
+		hasOtherType := t.typed != none && !s.is(t.typed, "var", "auto", "Final", "ClassVar")
+		r.doubtIf(v.in != nil && (hasOtherType || s.isReassigned(t.declaration)))
 	}
 	if !t.iterates {
 		return v
 	}
+	v = r.asContainer(v)
 	if takesKeys := v.maps&(1<<v.containers) != 0 && s.kind(t.name-1) != ','; takesKeys {
 		return value{}
 	}
@@ -156,15 +186,17 @@ func (r *resolver) typeValue(s *source, at, result int) (v value) {
 	name, containers := s.typeAt(s, at, result)
 	if s.kind(name) == literal { // Python's "Cart"
 		first, rest, isDotted := strings.Cut(s.unquoted(name), ".")
-		v = r.valueOfAny(s.visible(first, name), 0)
+		v = r.valueOfAny(s.visible(use{name: first, in: s, at: name}), 0)
 		if isDotted {
-			v = r.valueOfAny(r.member(v, rest), 0)
+			v = r.valueOfAny(r.member(v, use{name: rest}), 0)
 		}
 	} else {
 		v = r.valueOfName(s, name, 0)
 	}
+	r.doubtIf(v.in != nil && s.isPartOfType(name))
 	const longest = 32 // tokens, which is more than the containers of any usual type have
 	for i := max(at, name-longest); i < name; i++ {
+		v.isWrapped = v.isWrapped || wrappers[string(s.bytes(i))] && s.kind(i+1) == '<'
 		if s.is(i, "map") || pythonMaps[string(s.bytes(i))] {
 			// A signature's other types end at other names.
 			if last, within := s.typeAt(s, i, 0); last == name {
@@ -198,13 +230,35 @@ func (r *resolver) asContainer(v value) value {
 
 // self returns the type whose body or method holds a token.
 func (r *resolver) self(s *source, at int) value {
-	for d := s.enclosing(at, function, class); d != nil && r.mayStep(); d = s.enclosing(d.name, function, class) {
-		switch {
-		case d.role == class:
-			return value{in: s, class: d}
-		case d.owner != "" && d.parent == none:
-			return r.valueOfAny(r.lookUp(s, d.name, d.owner), 0)
+	v, start := r.selfAround(s, at)
+	r.doubtIf(v.in != nil && (s.kind(start) == '{' || v.in == s && v.class != nil && s.rebindsThis(at, v.class)))
+	return v
+}
+
+// selfAround is self, and gives a token just outside the type too, or none if there is no type. A class with no name stands for its base.
+func (r *resolver) selfAround(s *source, at int) (v value, start int) {
+	d := s.enclosing(at)
+	for d != nil && d.role != class && (d.owner == "" || d.parent != none) && r.mayStep() {
+		d = s.enclosing(min(d.name, d.body-1))
+	}
+	for brace := range s.groupsAround(at) {
+		if base := s.anonymousBase(brace); base != none && (d == nil || brace > d.name) {
+			return r.valueOf(s, base, 0), brace
 		}
 	}
-	return value{}
+	switch {
+	case d == nil:
+		return value{}, none
+	case d.role == class:
+		return value{in: s, class: d}, min(d.name, d.body-1)
+	}
+	return r.ownerOf(target{s, d}), d.name
+}
+
+// ownerOf returns the type of a member that is written outside its body.
+func (r *resolver) ownerOf(t target) value {
+	if t.in.isMember(t.name) {
+		return r.valueOf(t.in, t.name-1, 0)
+	}
+	return r.valueOfAny(r.lookUp(use{name: t.owner, in: t.in, at: t.name, position: asType}), 0)
 }

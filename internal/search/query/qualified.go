@@ -15,7 +15,7 @@ type QualifiedName struct {
 }
 
 // nameSeparators are those of every language, as one. Slashes join the parts of Go's packages.
-var nameSeparators = strings.NewReplacer("::", ".", "->", ".", "#", ".", `\`, ".", "/", ".")
+var nameSeparators = strings.NewReplacer(".#", ".", "::", ".", "->", ".", "#", ".", `\`, ".", "/", ".")
 
 // SplitName reads a name of several parts. It returns nil for any other.
 func SplitName(text string) *QualifiedName {
@@ -55,9 +55,15 @@ func symbolTerm(p *Pattern, exactCase bool) Term {
 		return term
 	}
 	name := p.Regexp
-	term.Qualified = SplitName(p.source)
-	if term.Qualified != nil {
-		last := literalRegexp(term.Qualified.Name, parseFlags(exactCase))
+	sign, plain := CutSign(p.source)
+	if SplitName(plain) == nil {
+		term.Sign = sign
+	} else {
+		term.Qualified = SplitName(p.source)
+		plain = term.Qualified.Name
+	}
+	if plain != p.source {
+		last := literalRegexp(plain, parseFlags(exactCase))
 		name = &syntax.Regexp{Op: syntax.OpAlternate, Sub: []*syntax.Regexp{last, name}}
 	}
 	p.Regexp = &syntax.Regexp{Op: syntax.OpConcat, Sub: []*syntax.Regexp{{Op: syntax.OpBeginLine}, name, {Op: syntax.OpEndLine}}}

@@ -77,6 +77,8 @@ type Term struct {
 	Name string
 	// Refs is set for Ref.
 	Refs *RefSelector
+	// Sign is set for a Symbol whose literal begins with one, as #tick does. It must stand before the name.
+	Sign string
 	// Qualified is set for a Symbol whose literal has several parts.
 	Qualified *QualifiedName
 	// Implied marks a term that wasn't typed, and that changes nothing about what the query matches.

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// plainName is a name in any of the languages, with the $ of PHP, the hyphens of a shell and the signs of Ruby.
-var plainName = regexp.MustCompile(`^[a-zA-Z_$[:^ascii:]][\w$\-[:^ascii:]]*[?!]?$`)
+// plainName is a name in any of the languages, with the $ of PHP, the hyphens of a shell and the signs of save!, #tick and ~Pool.
+var plainName = regexp.MustCompile(`^[#~]?[a-zA-Z_$[:^ascii:]][\w$\-[:^ascii:]]*[?!]?$`)
 
 // UsesTerm writes the term that finds the uses of a name.
 func UsesTerm(name string) string {
@@ -52,4 +52,15 @@ func (t Term) UsedNames() []string {
 	spellings := []string{name, norm.NFC.String(name), norm.NFD.String(name)}
 	slices.Sort(spellings)
 	return slices.Compact(spellings)
+}
+
+// CutSign splits off the sign that a name is written with, but that the lexer leaves out of it:
+// JavaScript's #tick, C++'s ~Pool, Ruby's @size and @@count, C#'s @class and Rust's r#type.
+func CutSign(spelling string) (sign, name string) {
+	for _, sign := range []string{"#", "~", "@@", "@", "r#"} {
+		if name, hasSign := strings.CutPrefix(spelling, sign); hasSign && name != "" {
+			return sign, name
+		}
+	}
+	return "", spelling
 }

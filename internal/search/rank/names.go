@@ -60,6 +60,9 @@ func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 	_, isLiteral := term.Pattern.Literal()
 	if term.Kind == query.Symbol && isLiteral {
 		n.Defined = []string{spelling}
+		if term.Sign != "" {
+			n.Defined = append(n.Defined, strings.TrimPrefix(spelling, term.Sign))
+		}
 		if term.Qualified != nil {
 			n.Defined = append(n.Defined, term.Qualified.Name)
 			n.hasEarlier = term.Qualified.Earlier != ""

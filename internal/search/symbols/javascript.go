@@ -76,7 +76,7 @@ func (r *jsReader) readToken() {
 			r.closeGroup()
 		}
 	case '}':
-		// Brackets that were left open, as in the text of JSX, end here too.
+		// Brackets that were left open end here too.
 		for r.open > 0 && r.top().holds == jsGroup {
 			r.open--
 		}
@@ -137,6 +137,8 @@ func (r *jsReader) closeGroup() {
 func (r *jsReader) readWord() {
 	holds := r.top().holds
 	switch {
+	case r.jsx.isInTag():
+		return
 	case holds >= jsObject && r.startsMember(holds):
 		r.readMember(holds)
 		return
@@ -317,7 +319,7 @@ func (r *jsReader) readTypeHeader(body jsBracket) {
 		name := r.token
 		r.next()
 		if r.kind != '{' && r.kind != '<' && !r.is("extends") && !r.is("implements") {
-			return // prose in JSX
+			return
 		}
 		r.define(name, Type)
 	}
@@ -357,15 +359,40 @@ func (l *lexer) expectsOperand() bool {
 	case '+', '-':
 		return l.at(l.start-1) != l.kind // not i++ / 2
 	case '!':
-		return !l.isWordAt(l.start-1) && l.at(l.start-1) != ')' || l.follows("return") // not TypeScript's x! / 2
+		return !l.isWordAt(l.start-1) && !isAnyOf(l.at(l.start-1), ')', ']') || l.follows("return") // not TypeScript's x! / 2
 	case word:
 		switch string(l.bytesOf(l.token)) {
 		case "return", "typeof", "case", "in", "of", "else", "void", "throw", "yield", "await", "default", "delete", "do":
-			return true
+			return l.at(l.start-1) != '.'
 		}
 		return false
 	}
 	return true
+}
+
+// beginsRegexStatement reports whether a / begins a statement after a block or a condition, where expectsOperand sees a division.
+func (l *lexer) beginsRegexStatement(slash int) bool {
+	if isAnyOf(l.at(slash+1), ' ', '=', '>') {
+		return false
+	}
+	if l.kind == '}' {
+		return isAnyOf(l.at(l.end), '\n', '\r')
+	}
+	const longestCondition = 200
+	open := 0
+	for i := l.start; l.kind == ')' && i >= max(0, l.start-longestCondition); i-- {
+		switch l.text[i] {
+		case ')':
+			open++
+		case '(':
+			open--
+		}
+		if open == 0 {
+			before := bytes.TrimSuffix(l.text[:i], []byte(" "))
+			return bytes.HasSuffix(before, []byte("if")) && !l.isWordAt(len(before)-3)
+		}
+	}
+	return false
 }
 
 // pastRegex returns the end of a regex literal, or of its line.

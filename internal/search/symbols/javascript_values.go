@@ -123,7 +123,7 @@ func (r *jsReader) readValue(a assignment) {
 	if r.is("async") || r.is("await") {
 		r.next()
 	}
-	if r.kind == '<' && r.isAtTypeParameters() {
+	if r.kind == '<' {
 		r.skipAngles()
 		r.next()
 	}
@@ -155,10 +155,4 @@ func (r *jsReader) defineArrow(a assignment) {
 func (r *jsReader) isNamedAgain(name token) bool {
 	start := r.pastBlanks(r.end)
 	return bytes.Equal(r.text[start:r.wordEnd(start)], r.bytesOf(name))
-}
-
-// isAtTypeParameters tells the < of "<T,>(x: T) => x" from that of a JSX element.
-func (r *jsReader) isAtTypeParameters() bool {
-	end := r.wordEnd(r.end)
-	return r.hasAt(end, ",") || r.hasAt(end, ">(") || r.hasAt(end, " extends ") || r.hasAt(end, " = ") || r.at(r.end) == '\n'
 }

@@ -29,7 +29,7 @@ type token struct {
 	startsLine bool
 }
 
-// lexer splits a text into tokens, and collects the definitions. It reads no token more than twice, which keeps time linear.
+// lexer splits a text into tokens, and collects the definitions. It reads little of a text more than twice, which keeps time linear.
 type lexer struct {
 	token          // the current one
 	previous token // the one before it
@@ -47,6 +47,7 @@ type lexer struct {
 	nesting      int // how deep the recursion is, through scopes and through code within strings
 	heredocs     heredocs
 	conditionals conditionals
+	jsx          jsxState
 	// names is set if the code within strings and directives is wanted too.
 	names *nameReader
 }
@@ -82,8 +83,8 @@ const (
 
 var byteClasses = func() (all [Component + 1][256]byteClass) {
 	openers := [...]string{
-		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`",
-		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/", Shell: "#`<\\(", Component: "/`",
+		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`<",
+		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/!", Shell: "#`<\\(", Component: "/`<",
 	}
 	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$", Component: "$"}
 	for g := range all {
@@ -111,7 +112,7 @@ func (l *lexer) begin() {
 	switch {
 	case l.grammar == PHP:
 		l.end = l.pastHTML(0)
-	case l.hasAt(0, "#!/"):
+	case l.hasAt(0, "#!/"), l.hasAt(0, "#! "):
 		l.end = l.lineEnd(0)
 	}
 }
@@ -119,6 +120,9 @@ func (l *lexer) begin() {
 // next moves to the next token, and reports whether there is one.
 func (l *lexer) next() bool {
 	l.previous = l.token
+	if l.jsx.mode != inCode {
+		return l.nextInJSX()
+	}
 	text, classes := l.text, l.classes
 	startsLine := l.end == 0
 	for i := l.end; i < len(text); {
@@ -147,8 +151,9 @@ func (l *lexer) next() bool {
 			l.countBrace(kind)
 		case opener:
 			kind, end = l.openAt(i)
-			if l.names != nil && l.grammar == JavaScript {
-				l.names.readIfProse(i, end)
+			if kind == '<' && l.grammar == JavaScript && l.beginsElement(i) {
+				kind = '('
+				l.enterElement()
 			}
 			if kind == comment {
 				i = end
@@ -188,6 +193,7 @@ func (l *lexer) countBrace(c byte) {
 		l.depth++
 	} else if l.depth > 0 {
 		l.depth--
+		l.leaveJSXBraces()
 	}
 }
 

@@ -21,9 +21,10 @@ func (l *lexer) openAt(i int) (kind byte, end int) {
 		return l.rubyOpenerAt(i)
 	case PHP:
 		return l.phpOpenerAt(i)
-	default:
+	case Shell:
 		return l.shellOpenerAt(i)
 	}
+	return l.text[i], i + 1
 }
 
 // quoting describes a kind of string.
@@ -34,6 +35,7 @@ type quoting struct {
 	raw           bool   // a backslash escapes nothing
 	oneLine       bool   // a newline ends the string, so that a stray quote hides little
 	expands       expansion
+	dollars       int // how many it takes to begin a name, in Kotlin's $$"..."
 }
 
 // pastString returns the end of a string whose contents begin at i.
@@ -45,16 +47,18 @@ func (l *lexer) pastString(i int, q quoting) int {
 	}
 	expands := l.names != nil && q.expands != noExpansion
 	for open := 1; i < len(text); i++ {
-		if expands {
+		if expands && (q.dollars == 0 || l.countBefore(i+1, '$') >= q.dollars) {
 			if end := l.names.pastExpansion(i, q.expands); end > i {
 				i = end - 1
 				continue
 			}
-		} else {
+		} else if !expands {
 			i = pastPlainBytes(text, i, closer, interpolation, q.nests)
 		}
 		c := text[i]
 		switch {
+		case c == '$' && l.grammar == Scala && q.interpolation != "" && (l.at(i+1) == '$' || l.at(i+1) == '"' && q.oneLine): // an escape
+			i++
 		case q.interpolation != "" && l.hasAt(i, q.interpolation):
 			i = l.pastInterpolation(i+len(q.interpolation)) - 1
 		case c == '\\' && !q.raw:
@@ -88,8 +92,6 @@ func (l *lexer) pastInterpolation(i int) int {
 	switch {
 	case l.grammar == CSharp && l.at(i) == '{': // {{ stands for a brace.
 		return i + 1
-	case l.grammar == Scala && l.at(i-3) == '$': // $$ stands for a dollar sign.
-		return i
 	case l.nesting == maxNesting:
 		return i
 	}
@@ -97,12 +99,21 @@ func (l *lexer) pastInterpolation(i int) int {
 	current, previous, depth := l.token, l.previous, l.depth
 	l.token = token{start: i - 1, end: i, kind: opening}
 	l.nesting++
-	for open := 1; open > 0 && l.next(); {
+	l.depth++ // So the closing brace ends no code of JSX.
+	for open, groups := 1, 0; open > 0 && l.next(); {
 		switch l.kind {
 		case opening:
 			open++
 		case closing:
 			open--
+		case '(', '[':
+			groups++
+		case ')', ']':
+			groups--
+		case ':':
+			if l.grammar == CSharp && open == 1 && groups == 0 {
+				l.end = l.formatEnd(l.end)
+			}
 		}
 		if l.names != nil {
 			l.names.readToken()
@@ -112,6 +123,14 @@ func (l *lexer) pastInterpolation(i int) int {
 	end := l.end
 	l.token, l.previous, l.depth = current, previous, depth
 	return end
+}
+
+// formatEnd returns the end of the format in C#'s {value:format}, which is text.
+func (l *lexer) formatEnd(i int) int {
+	for i < len(l.text) && !isAnyOf(l.text[i], '}', '\n') {
+		i++
+	}
+	return i
 }
 
 // closingBracket returns the partner of an opening bracket. Any other delimiter closes itself.
@@ -152,6 +171,9 @@ func (l *lexer) pastDoubleQuoted(i int) int {
 		return l.pastCSharpString(i)
 	case Kotlin:
 		q.interpolation, q.raw = "${", triple
+		if dollars := l.countBefore(i, '$'); dollars > 1 {
+			q.interpolation, q.dollars = strings.Repeat("$", dollars)+"{", dollars
+		}
 	case Scala:
 		q.raw = triple
 		if l.isWordAt(i - 1) {
@@ -193,29 +215,66 @@ func (l *lexer) pastRawC(quote int) int {
 	return l.past(open, ")"+string(l.text[quote+1:open])+`"`)
 }
 
-// pastHashQuoted reads a raw string of Rust or Swift, which ends with as many # as stand before it.
+// countBefore returns how many of a sign stand right before i. Rust allows 255 of them, which is the most.
+func (l *lexer) countBefore(i int, sign byte) (count int) {
+	const most = 255
+	for count < most && l.at(i-1-count) == sign {
+		count++
+	}
+	return count
+}
+
+// pastHashQuoted reads a raw string of Rust or Swift, which ends with as many # as stand before it. In Swift, \#( then begins code.
 func (l *lexer) pastHashQuoted(quote int) int {
-	const longestCloser = `"""################`
-	hashes := 0
-	for l.at(quote-1-hashes) == '#' && 3+hashes < len(longestCloser) {
-		hashes++
+	hashes := strings.Repeat("#", l.countBefore(quote, '#'))
+	if l.grammar == Rust {
+		return l.past(quote+1, `"`+hashes)
 	}
-	if l.grammar == Swift && l.hasAt(quote, "\"\"\"\n") {
-		return l.past(quote+3, longestCloser[:3+hashes])
+	quotes := `"`
+	if l.hasAt(quote, `"""`) && isAnyOf(l.at(l.pastBlanks(quote+3)), '\n', '\r') {
+		quotes = `"""`
 	}
-	return l.past(quote+1, longestCloser[2:3+hashes])
+	return l.pastString(quote+len(quotes), quoting{closer: quotes + hashes, interpolation: `\` + hashes + "(", raw: true})
+}
+
+// pastSwiftRegex returns the end of the #/regex/# or the /regex/ at a slash, or else the slash's own offset.
+func (l *lexer) pastSwiftRegex(slash int) int {
+	if hashes := l.countBefore(slash, '#'); hashes > 0 {
+		return l.pastString(slash+1, quoting{closer: "/" + strings.Repeat("#", hashes)})
+	}
+	before := slash - l.countBefore(slash, ' ')
+	expectsOperand := isAnyOf(l.at(before-1), '=', '(', '[', '{', ',', ':', '\n', '\t') || before >= len("return") && l.hasAt(before-len("return"), "return ")
+	if !expectsOperand || isAnyOf(l.at(slash+1), ' ', '/', '*', ')', ',', '=') {
+		return slash
+	}
+	end := l.pastString(slash+1, quoting{closer: "/", oneLine: true})
+	if l.text[end-1] != '/' || l.text[end-2] == ' ' {
+		return slash
+	}
+	return end
+}
+
+// pastRawCSharp reads a string in three or more quotes. As many braces begin code as there are $ before it.
+func (l *lexer) pastRawCSharp(start int) int {
+	i := start
+	for l.at(i) == '"' && i-start < maxName {
+		i++
+	}
+	closer, dollars := string(l.text[start:i]), l.countBefore(start, '$')
+	for i < len(l.text) && !l.hasAt(i, closer) {
+		i++
+		if dollars > 0 && l.at(i) != '{' && l.countBefore(i, '{') >= dollars {
+			i = l.pastInterpolation(i)
+		}
+	}
+	return min(i+len(closer), len(l.text))
 }
 
 func (l *lexer) pastCSharpString(i int) int {
 	prefixedBy := func(c, other byte) bool { return l.at(i-1) == c || l.at(i-1) == other && l.at(i-2) == c }
 	verbatim := prefixedBy('@', '$')
 	if !verbatim && l.hasAt(i, `"""`) {
-		const longestCloser = `""""""""""""""""`
-		quotes := 3
-		for l.at(i+quotes) == '"' && quotes < len(longestCloser) {
-			quotes++
-		}
-		return l.past(i+quotes, longestCloser[:quotes])
+		return l.pastRawCSharp(i)
 	}
 	q := quoting{closer: `"`, raw: verbatim, oneLine: !verbatim}
 	if prefixedBy('$', '@') {
@@ -238,10 +297,6 @@ func (l *lexer) pastSingleQuoted(i int) int {
 	case Rust, Scala:
 		if l.at(i+1) != '\\' && l.at(i+1) < 0x80 && l.at(i+2) != '\'' { // a lifetime, a label or a symbol
 			return l.wordEnd(i + 1)
-		}
-	case JavaScript:
-		if l.kind == word && l.end == i && l.isWordAt(i+1) && !l.expectsOperand() && !l.is("from") { // an apostrophe in JSX
-			return i + 1
 		}
 	case Python:
 		if l.names != nil && l.names.opensFormattedString(i) {
@@ -278,9 +333,6 @@ func (l *lexer) backquoteAt(i int) (kind byte, end int) {
 	case Go:
 		return literal, l.past(i+1, "`")
 	case JavaScript:
-		if l.isJSXText(i) {
-			return '`', l.pastBackquotes(i)
-		}
 		q.interpolation = "${"
 	case Ruby:
 		if l.is("def") || l.kind == '.' || l.kind == ':' && l.end == i { // the method of that name
@@ -297,21 +349,23 @@ func (l *lexer) backquoteAt(i int) (kind byte, end int) {
 }
 
 func (l *lexer) slashAt(i int) (kind byte, end int) {
+	if l.grammar == Swift {
+		if end := l.pastSwiftRegex(i); end > i {
+			return literal, end
+		}
+	}
 	switch {
 	case l.grammar == Ruby:
 		if l.rubyExpectsOperand(i) {
-			// No keyword is divided. Find doesn't use that, since its answers are stored.
-			followsKeyword := l.names != nil && (l.is("if") || l.is("elsif") || l.is("unless") || l.is("when"))
+			followsKeyword := l.is("if") || l.is("elsif") || l.is("unless") || l.is("when")
 			mayDivide := l.kind == word && l.at(i+1) != '\n' && !followsKeyword
 			return literal, l.pastString(i+1, quoting{closer: "/", interpolation: "#{", oneLine: mayDivide, expands: rubyCode})
 		}
 	case l.at(i+1) == '/':
 		return comment, l.pastLineComment(i)
-	case l.at(i+1) == '*' && l.grammar == JavaScript && l.isJSXText(i):
-		return literal, l.past(i, "<") - 1
 	case l.at(i+1) == '*':
 		return comment, l.pastBlockComment(i)
-	case l.grammar == JavaScript && l.expectsOperand():
+	case l.grammar == JavaScript && (l.expectsOperand() || l.beginsRegexStatement(i)):
 		return literal, l.pastRegex(i)
 	}
 	return '/', i + 1

@@ -63,8 +63,8 @@ type nameReader struct {
 	// last is the latest name, and afterLast the start of the first token after it that isn't a ?, ! or &, or 0.
 	last      Name
 	afterLast int
-	// lastHiddenEnd is the end of JavaScript's latest string, regex or comment that wasn't prose.
-	lastHiddenEnd int
+	// formats has the calls of Rust's formatting macros that are open.
+	formats []formatCall
 }
 
 func (r *nameReader) read() {
@@ -84,6 +84,9 @@ func (r *nameReader) readToken() {
 	}
 	if r.afterLast == 0 && r.kind != '?' && r.kind != '!' && r.kind != '&' { // as in a?.b, a!.b and a&.b
 		r.afterLast = r.start
+	}
+	if r.grammar == Rust {
+		r.followFormats()
 	}
 	switch {
 	case r.kind == word && r.grammar == Shell:
@@ -119,6 +122,8 @@ func (r *nameReader) readWord() {
 		name.Start, name.End = r.start+1, r.end-1
 	case r.grammar == Ruby && r.hasRubySign():
 		name.End++
+	case r.grammar == PHP: // as in $$name
+		name.Start += max(0, bytes.LastIndexByte(r.bytesOf(r.token), '$'))
 	}
 	r.emit(name)
 }
@@ -133,6 +138,8 @@ func (r *nameReader) followsMemberSign() bool {
 		return (r.grammar == C || r.grammar == PHP) && r.text[r.previous.start] == '-'
 	case '\\':
 		return r.grammar == PHP
+	case '#':
+		return r.grammar == JavaScript && r.at(r.previous.start-1) == '.'
 	}
 	return false
 }
@@ -151,6 +158,9 @@ func (r *nameReader) isPartOfLiteral() bool {
 	if r.previous.kind == literal && r.previous.end == r.start && (r.grammar == JavaScript || r.grammar == Ruby) {
 		return r.at(r.start-1) == '/' || r.at(r.previous.start) == '%'
 	}
+	if r.at(r.start-1) == '"' && (r.grammar == C && (r.is("s") || r.is("sv")) || r.grammar == CSharp && (r.is("u8") || r.is("U8"))) {
+		return true
+	}
 	if r.grammar == Ruby && r.at(r.start-1) == '\\' { // the character ?\t
 		return true
 	}
@@ -168,7 +178,7 @@ func (r *nameReader) isPartOfLiteral() bool {
 
 func (l *lexer) isStringPrefix(letters []byte) bool {
 	const longestPrefix = len("u8R")
-	prefixLetters := [Component + 1]string{C: "u8ULR", Python: "rRbBuUfFtT", Rust: "bcr"}
+	prefixLetters := [Component + 1]string{C: "u8ULR", Python: "rRbBuUfFtT", Rust: "bcr", PHP: "bB"}
 	return len(letters) <= longestPrefix && len(bytes.Trim(letters, prefixLetters[l.grammar])) == 0
 }
 

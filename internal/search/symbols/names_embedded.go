@@ -2,7 +2,7 @@ package symbols
 
 import "bytes"
 
-// This file reads the code that lies within strings, heredocs, directives and markup. It defines nothing, so
+// This file reads the code that lies within strings, heredocs and directives. It defines nothing, so
 // the lexer comes here only when it has a nameReader.
 
 // expansion says how a string holds code, beyond the interpolation that the lexer must follow to find the string's end.
@@ -23,8 +23,12 @@ func (r *nameReader) pastExpansion(i int, kind expansion) int {
 	switch {
 	case kind == dollarNames && c == '$' && next == '$' && r.grammar == Scala, kind == pythonFields && c == '{' && next == '{':
 		return i + 2 // It stands for one of itself.
-	case kind == dollarNames && c == '$' && next != '{':
+	case kind == dollarNames && c == '$' && next == '`' && r.grammar == Kotlin && r.at(r.plainNameEnd(i+2)) == '`':
+		return r.readVariable(i + 2)
+	case kind == dollarNames && c == '$' && next != '{' && next != '"':
 		return r.readVariable(i + 1)
+	case kind == phpVariables && c == '$' && next == '{':
+		return r.pastInterpolation(i + 2)
 	case kind == phpVariables && c == '$':
 		return r.pastPHPVariable(i)
 	case kind == phpVariables && c == '{' && next == '$':
@@ -33,6 +37,8 @@ func (r *nameReader) pastExpansion(i int, kind expansion) int {
 		return r.pastShellExpansion(i)
 	case kind == rubyCode && c == '#' && next == '{':
 		return r.pastInterpolation(i + 2)
+	case kind == rubyCode && r.hasAt(i, "#@@"):
+		return r.readVariable(i + 3)
 	case kind == rubyCode && c == '#' && next == '@':
 		return r.readVariable(i + 2)
 	case kind == rubyCode && c == '#' && next == '$':
@@ -86,10 +92,11 @@ func (r *nameReader) pastDollarName(dollar int) int {
 
 func (r *nameReader) pastPHPVariable(dollar int) int {
 	end := r.pastDollarName(dollar)
-	if end == dollar+1 || !r.hasAt(end, "->") {
+	if end == dollar+1 || !r.hasAt(end, "->") && !r.hasAt(end, "?->") {
 		return end
 	}
-	member := Name{Start: end + 2, End: r.plainNameEnd(end + 2), Member: true, Qualifier: r.text[dollar:end]}
+	start := r.past(end, ">")
+	member := Name{Start: start, End: r.plainNameEnd(start), Member: true, Qualifier: r.text[dollar:end]}
 	r.emit(member)
 	return member.End
 }
@@ -100,6 +107,8 @@ func (r *nameReader) pastShellExpansion(i int) int {
 		return r.pastShellBackquotes(i)
 	case r.text[i] != '$':
 		return i
+	case r.hasAt(i, "$$"): // the process's id
+		return i + 2
 	case r.hasAt(i, "$("):
 		return r.pastInterpolation(i + 2)
 	case r.hasAt(i, "${#"), r.hasAt(i, "${!"):
@@ -186,67 +195,4 @@ func isDirectiveWithCode(name []byte) bool {
 		return true
 	}
 	return false
-}
-
-// readIfProse takes what the lexer has read as a string, a regex or a comment. Between JSX tags
-// it is none of those, and its braces hold code, as in <p>No "{query}" at http://{host}</p>.
-func (r *nameReader) readIfProse(start, end int) {
-	const furthestTag = 120 // This keeps the time linear, and is over a line of prose.
-	code := r.text[min(start, max(r.lastHiddenEnd, start-furthestTag)):start]
-	if bytes.IndexByte(code, '>') < 0 || bytes.IndexByte(r.text[start:end], '{') < 0 || r.text[start] == '`' || !r.isJSXText(start) {
-		r.lastHiddenEnd = end
-		return
-	}
-	whole := r.text
-	r.text = whole[:end]
-	for i := r.past(start, "{"); i < end; i = r.past(i, "{") {
-		i = r.pastInterpolation(i)
-	}
-	r.text = whole
-}
-
-// readComponent reads the scripts of a Vue or Svelte component, and the markup around them.
-func (r *nameReader) readComponent() {
-	done := 0
-	r.readCode(func() {
-		script := r.text
-		r.text = script[:r.start]
-		r.readMarkup(done)
-		r.text = script
-		r.read()
-		done = len(script)
-	})
-	r.readMarkup(done)
-}
-
-// readMarkup reads the names of elements, what is in braces, and the values of Vue's directives, such as @click="save".
-func (r *nameReader) readMarkup(i int) {
-	for i < len(r.text) && !r.stopped {
-		switch {
-		case r.hasAt(i, "<!--"):
-			i = r.past(i, "-->")
-		case r.hasAt(i, "<style"):
-			i = r.past(i, "</style")
-		case r.text[i] == '<' && isUpper(r.at(i+1)):
-			i = r.readVariable(i + 1)
-		case r.text[i] == '{' && r.at(i+1) != '/': // Svelte's {/if} begins no regex.
-			i = r.pastInterpolation(i + 1)
-		case r.at(i-1) <= ' ' && (isAnyOf(r.text[i], ':', '@', '#') || r.hasAt(i, "v-")):
-			i = r.pastVueDirective(i)
-		default:
-			i++
-		}
-	}
-}
-
-func (r *nameReader) pastVueDirective(i int) int {
-	for r.at(i) > ' ' && !isAnyOf(r.text[i], '=', '>', '{', '<') {
-		i++
-	}
-	if !r.hasAt(i, `="`) && !r.hasAt(i, `='`) {
-		return i
-	}
-	end := r.past(i+2, delimiter(r.text[i+1]))
-	r.readSpan(i+2, end-1)
-	return end
 }

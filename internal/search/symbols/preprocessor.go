@@ -26,7 +26,8 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 		if l.at(before-1) == '\\' { // In a macro's body, it makes a string of a parameter.
 			return '#', hash + 1
 		}
-		if isDirectiveWithCode(l.text[start:end]) && !isNever {
+		includesByMacro := l.hasAt(start, "include") && l.classes[l.at(argument)] == letter
+		if isDirectiveWithCode(l.text[start:end]) && !isNever || includesByMacro {
 			return '#', end
 		}
 	}
@@ -50,6 +51,9 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 			l.depth = c.depths[c.open-1]
 			kind = branch
 		}
+		if isNever {
+			return kind, l.pastDisabled(argument)
+		}
 	case "endif":
 		c.unbalanced = c.unbalanced || c.open > 0 && c.open <= maxNesting && l.depth > c.depths[c.open-1]
 		c.open = max(c.open-1, 0)
@@ -70,7 +74,7 @@ func (l *lexer) directiveEnd(i int) int {
 		case c == '\\':
 			i = l.pastEscape(i)
 		case c == '"' || c == '\'':
-			i = l.pastString(i+1, quoting{closer: delimiter(c), oneLine: true})
+			_, i = l.openAt(i)
 		case c == '/' && l.at(i+1) == '*':
 			i = l.pastBlockComment(i)
 		case c == '/' && l.at(i+1) == '/':

@@ -98,7 +98,7 @@ func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
 	c, next := l.text[i], l.at(i+1)
 	switch {
 	case c == '=' && (i == 0 || l.text[i-1] == '\n') && l.hasAt(i, "=begin"):
-		return comment, l.past(i, "\n=end")
+		return comment, l.lineEnd(l.past(i, "\n=end"))
 	case c == '=':
 		return l.operatorAt(i)
 	case c == '$' && next > ' ': // a global, such as $' or $/
@@ -113,7 +113,8 @@ func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
 			name++
 		}
 		first := l.at(name)
-		if isUpper(first) || first == '"' || first == '\'' || name > i+2 && l.classes[first] == letter {
+		cannotShift := name > i+2 || isAnyOf(l.kind, '=', '(', ',')
+		if isUpper(first) || first == '"' || first == '\'' || cannotShift && l.classes[first] == letter {
 			return literal, l.openHeredoc(name)
 		}
 		return c, i + 2

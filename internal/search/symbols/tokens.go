@@ -8,6 +8,8 @@ type Token struct {
 	// Kind is one of those below, or else the punctuation character itself.
 	Kind       byte
 	StartsLine bool
+	// InTag marks the name of an element or an attribute of JSX. The element itself lies between tokens of the kinds ( and ).
+	InTag bool
 }
 
 // The kinds of token that aren't one character. Other pairs of signs, such as ==, have kinds that are letters too.
@@ -28,7 +30,7 @@ func Tokens(g Grammar, text []byte) iter.Seq[Token] {
 		l, wanted := newLexer(g, text), true
 		l.readCode(func() {
 			for wanted && l.next() {
-				wanted = yield(Token{l.start, l.end, l.kind, l.startsLine})
+				wanted = yield(Token{l.start, l.end, l.kind, l.startsLine, l.jsx.isInTag()})
 			}
 		})
 	}

@@ -3,6 +3,8 @@ package symbols
 import (
 	"bytes"
 	"slices"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const (
@@ -26,9 +28,13 @@ type Uses struct {
 // Each visits the uses from an offset on. visit returns the offset from which it wants the next, or the text's length for none.
 // The text is lexed from its start, but no further than the last place where a wanted name's bytes occur.
 func (u Uses) Each(from int, visit func(start, end int) (from int)) {
-	stops := u.Wanted
+	var stops []string
+	for _, wanted := range u.Wanted {
+		_, name := query.CutSign(wanted)
+		stops = append(stops, name)
+	}
 	if u.Grammar == Ruby {
-		stops = append(slices.Clip(stops), endOfRuby)
+		stops = append(stops, endOfRuby)
 	}
 	s := newSkimmer(u.Text, stops, u.Pace)
 	s.from = from
@@ -38,13 +44,26 @@ func (u Uses) Each(from int, visit func(start, end int) (from int)) {
 			later = later[1:]
 		}
 		isDefinition := len(later) > 0 && later[0].Start == name.Start
-		isSpelledSo := func(wanted string) bool { return wanted == string(u.Text[name.Start:name.End]) }
-		if name.Start >= s.from && !isDefinition && slices.ContainsFunc(u.Wanted, isSpelledSo) {
-			s.from = visit(name.Start, name.End)
+		if start, isWanted := u.startOfWanted(name); isWanted && start >= s.from && !isDefinition {
+			s.from = visit(start, name.End)
 		}
 		return s.reach(name.End) && s.from < len(u.Text) // The names in a string are no tokens, so nothing else counts them.
 	})
 	u.Pace(s.unpaced)
+}
+
+// startOfWanted returns where a wanted spelling of a name begins, which may be at its sign.
+func (u Uses) startOfWanted(name Name) (start int, isWanted bool) {
+	for _, wanted := range u.Wanted {
+		start = name.End - len(wanted)
+		if start < 0 || string(u.Text[start:name.End]) != wanted {
+			continue
+		}
+		if sign, _ := query.CutSign(wanted); start == name.Start || start+len(sign) == name.Start {
+			return start, true
+		}
+	}
+	return 0, false
 }
 
 // skimmer lets a nameReader pass over code that holds none of the wanted names.
@@ -116,7 +135,8 @@ func (s *skimmer) nextOccurrence(from int) int {
 
 // skim moves a lexer on, to shortly before its next stop. It reports whether there is more to find.
 func (s *skimmer) skim(l *lexer) bool {
-	if l.end <= s.stop || l.heredocs.count > 0 { // A heredoc's body begins at a newline, which is no opener.
+	// A heredoc's body begins at a newline, which is no opener. Nor are the brackets that JSX and Rust's formats go by.
+	if l.end <= s.stop || l.heredocs.count > 0 || l.jsx.isInElement() || len(l.names.formats) > 0 {
 		return true
 	}
 	occurrence := s.nextOccurrence(max(l.end, s.from))

@@ -61,15 +61,17 @@ func TestUses(t *testing.T) {
 		{C, "run", "int ^run();\n#define GO ^run()\nint run() {}"},
 		{PHP, "run", "<?php function run($run) { ^run(); }"},
 		{JavaScript, "run", `<p>"{a}" "{^run()}"</p>; "<p>" + "{run}</p>"`},
+		{JavaScript, "#tick", "class A { #tick() { this.^#tick(tick, '#tick') } }"},
+		{C, "~Pool", "Pool::~Pool() {} void f(Pool *p) { p->^~Pool(); }"},
+		{Ruby, "@size @@all", "^@size = size + ^@@all"},
+		{Rust, "r#type", "type A = B; a.^r#type"},
+		{PHP, "$name", "<?php $^$name"},
+		{C, "sv", `"a"sv + ^sv`},
+		{CSharp, "u8", `"a"u8`},
 		{Shell, "do", "do-it; ^do"},
 	} {
-		var want []int
-		text := c.text
-		for strings.Contains(text, "^") {
-			want = append(want, strings.Index(text, "^"))
-			text = strings.Replace(text, "^", "", 1)
-		}
-		got := startsOfUses(c.grammar, []byte(text), Find(c.grammar, []byte(text), nil), strings.Fields(c.names)...)
+		text, want := withoutCarets(c.text)
+		got := startsOfUses(c.grammar, text, Find(c.grammar, text, nil), strings.Fields(c.names)...)
 		assert.Equal(t, want, got, c.text)
 	}
 }

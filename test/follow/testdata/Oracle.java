@@ -14,7 +14,7 @@ class Oracle extends TreePathScanner<Void, Void> {
     root = Path.of(args[0]).toRealPath();
     var compiler = ToolProvider.getSystemJavaCompiler();
     var paths = Files.walk(root).filter(p -> p.toString().endsWith(".java") && !p.endsWith("module-info.java")).toList();
-    var files = compiler.getStandardFileManager(null, null, null).getJavaFileObjectsFromPaths(paths);
+    var files = compiler.getStandardFileManager(null, null, java.nio.charset.StandardCharsets.UTF_8).getJavaFileObjectsFromPaths(paths);
     var task = (JavacTask) compiler.getTask(null, null, error -> {}, List.of("-proc:none", "-XDshould-stop.ifError=FLOW"), null, files);
     trees = Trees.instance(task);
     var units = task.parse();
@@ -45,7 +45,9 @@ class Oracle extends TreePathScanner<Void, Void> {
     long start = trees.getSourcePositions().getStartPosition(unit, declaration.getLeaf());
     var found = java.util.regex.Pattern.compile("(?<![\\w\"])\\Q" + name + "\\E(?![\\w\"])").matcher(unit.getSourceFile().getCharContent(true));
     var places = new ArrayList<String>();
-    if (start >= 0 && found.find((int) start)) {
+    var leaf = declaration.getLeaf();
+    Tree modifiers = leaf instanceof ClassTree c ? c.getModifiers() : leaf instanceof MethodTree m ? m.getModifiers() : null;
+    if (start >= 0 && found.find((int) Math.max(start, trees.getSourcePositions().getEndPosition(unit, modifiers)))) {
       for (long line = unit.getLineMap().getLineNumber(start); line <= unit.getLineMap().getLineNumber(found.start()); line++) {
         places.add("\"" + pathOf(unit) + ":" + line + "\"");
       }
@@ -67,8 +69,9 @@ class Oracle extends TreePathScanner<Void, Void> {
     var declaration = trees.getPath(meant);
     long line = unit.getLineMap().getLineNumber(last);
     try {
+      var before = unit.getSourceFile().getCharContent(true).subSequence((int) unit.getLineMap().getStartPosition(line), (int) last);
       clicks.add("{\"Path\": \"%s\", \"Line\": %d, \"Offset\": %d, \"Kind\": \"%s\", \"Truth\": %s}".formatted(
-          pathOf(unit), line, last - unit.getLineMap().getStartPosition(line), declaration == null ? "library" : kind,
+          pathOf(unit), line, before.toString().getBytes("UTF-8").length, declaration == null ? "library" : kind,
           declaration == null ? List.of() : placesOf(declaration, name)));
     } catch (java.io.IOException e) {
       throw new java.io.UncheckedIOException(e);

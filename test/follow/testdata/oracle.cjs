@@ -28,12 +28,19 @@ function declarationsOf(symbol, seen = new Set()) {
   return own.concat(next.flatMap((other) => declarationsOf(other, seen)));
 }
 
+// The checker can't judge an import that it doesn't resolve.
+function leadsNowhere(symbol) {
+  return symbol.flags & ts.SymbolFlags.Alias && !checker.getAliasedSymbol(symbol).declarations;
+}
+
 const clicks = [];
 function visit(node) {
   ts.forEachChild(node, visit);
   if (!ts.isMemberName(node)) return;
   const file = node.getSourceFile();
-  const declarations = declarationsOf(checker.getSymbolAtLocation(node));
+  const symbol = checker.getSymbolAtLocation(node);
+  const declarations = declarationsOf(symbol);
+  if (declarations.length > 0 && leadsNowhere(checker.getShorthandAssignmentValueSymbol(node.parent) ?? symbol)) return;
   if (declarations.length === 0 || declarations.some((d) => ts.getNameOfDeclaration(d) === node)) return;
   const { line, character } = file.getLineAndCharacterOfPosition(node.end - 1);
   let kind = declarations.every((d) => d.getSourceFile() === file) ? "local" : "imported";

@@ -2,7 +2,8 @@
 
     python3 oracle_c.py CHECKOUT [CLANG'S FLAGS] > CHECKOUT.json
 
-Each declaration of the same thing counts, in whichever file clang saw it. Names in the arguments of macros are left out.
+Each declaration of the same thing counts, in whichever file clang saw it. Names in the arguments of macros are left out,
+and so are those in a file that doesn't compile.
 """
 
 import collections
@@ -38,7 +39,7 @@ def note_declaration(cursor):
     return identity
 
 
-def visit(cursor):
+def visit(cursor, has_errors):
     try:
         kind = cursor.kind
     except ValueError:  # The bindings lack some kinds.
@@ -46,14 +47,14 @@ def visit(cursor):
     path, at = path_of(cursor), cursor.location
     if kind.is_declaration():
         note_declaration(cursor)
-    elif kind in USES and path and cursor.referenced is not None:
+    elif kind in USES and path and not has_errors and cursor.referenced is not None:
         if path not in texts:
             texts[path] = pathlib.Path(path).read_bytes()
         name = cursor.referenced.spelling.encode()
         if name and texts[path].startswith(name, at.offset) and not texts[path][at.offset : at.offset + len(name) + 1].decode("latin-1").isidentifier():
             uses.setdefault((path, at.line, at.column - 1), (USES[kind], note_declaration(cursor.referenced)))
     for child in cursor.get_children():
-        visit(child)
+        visit(child, has_errors)
 
 
 os.chdir(sys.argv[1])
@@ -61,10 +62,9 @@ sys.setrecursionlimit(20_000)
 declarations, uses, texts = collections.defaultdict(set), {}, {}
 for source in sorted(p for p in pathlib.Path().rglob("*") if p.suffix in (".c", ".cc", ".cpp")):
     unit = Index.create().parse(str(source), sys.argv[2:], options=TranslationUnit.PARSE_DETAILED_PROCESSING_RECORD)
-    if any(problem.severity >= problem.Error for problem in unit.diagnostics):
-        continue
+    has_errors = any(problem.severity >= problem.Error for problem in unit.diagnostics)
     for top in filter(path_of, unit.cursor.get_children()):
-        visit(top)
+        visit(top, has_errors)
 json.dump([
     {"Path": path, "Line": line, "Offset": offset, "Kind": kind if declarations[meant] else "library", "Truth": sorted(declarations[meant])}
     for (path, line, offset), (kind, meant) in uses.items()
