@@ -134,6 +134,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
 - [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)
+- [After a huge repository lost a star, a common word found nothing](a-lost-star-emptied-common-searches.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)

@@ -281,3 +281,34 @@ func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
 	}
 	return n
 }
+
+// BestTiersFrom returns tiers that bound the blob's public locations and its private ones, at an epoch that no event is past.
+func (spans Spans) BestTiersFrom(epoch uint64) (tiers TierSet) {
+	kept := spans.Tiers()
+	if kept == 0 || kept.Best() == kept.Worst() {
+		return kept
+	}
+	var buffer [1]Ref
+	for _, some := range [...]TierSet{kept &^ Private, kept & Private} {
+		if some == 0 {
+			continue
+		}
+		for _, best := range spans.OneOfBestTier(epoch, inTiers{tiers: some}, buffer[:0]) {
+			tiers |= 1 << best.Tier()
+		}
+	}
+	return tiers
+}
+
+// inTiers is the Filter of the locations in some tiers.
+type inTiers struct {
+	Everything
+	tiers TierSet
+}
+
+func (f inTiers) Test(at Ref) Verdict {
+	if f.tiers.Has(at.Tier()) {
+		return Accept
+	}
+	return Reject
+}

@@ -54,6 +54,8 @@ type Holder interface {
 type Content struct {
 	*segment.Segment
 	Promoted Promotions
+	// Demoted may be nil.
+	Demoted *Demotions
 }
 
 // Promotions lists, for each tier, the docs that have gained a location of that tier

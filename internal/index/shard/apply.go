@@ -131,6 +131,7 @@ func (c *change) prepare() error {
 	if err := c.changeAllAccess(); err != nil {
 		return err
 	}
+	c.noteRefiled(eventCount(c.added) + len(c.loose))
 	for _, repo := range c.step.Cleared {
 		if err := c.clear(repo); err != nil {
 			return err
@@ -170,16 +171,20 @@ func (c *change) prepare() error {
 // promote returns a segment with the promotions that the added runs call for.
 func (c *change) promote(in content) content {
 	var covered []run
+	hadDemotions := in.demoted != nil
 	if c.rehearsed != nil {
 		if gained, isKnown := c.rehearsed.outlook.gained[in.Segment]; isKnown {
 			in, covered = in.with(gained), c.rehearsed.runs
 		}
 	}
 	for _, r := range c.added {
-		if !slices.Contains(covered, r) {
+		if slices.Contains(covered, r) {
+			in.demoted = in.demotionsAfter(r.Run)
+		} else {
 			in = in.promote(r.Run)
 		}
 	}
+	c.demotionsDue = c.demotionsDue || hadDemotions && in.demoted == nil
 	return in
 }
 

@@ -7,11 +7,9 @@ import (
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestALostStarAddsLittleWorkToACommonWord(t *testing.T) {
-	knownbug.Expect(t, "after a huge repository loses a star, a search for a common word goes through all of its files")
 	w := newWorld(t, 1)
 	w.setWord(1, access.Public(1, 10))
 	w.push(1, numbered(20_000, "errors"))
@@ -22,4 +20,34 @@ func TestALostStarAddsLittleWorkToACommonWord(t *testing.T) {
 	before := work()
 	w.setWord(1, access.Public(1, 9))
 	require.Less(t, work(), 10*before)
+}
+
+func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
+	demoted := 0
+	for seed := range uint64(unlessShort(8, 3)) {
+		h := newHistory(t, seed)
+		for range 60 {
+			h.act()
+			if h.IntN(4) == 0 {
+				demoted += h.demoteHoweverFew()
+			}
+			h.ask()
+		}
+	}
+	require.Positive(t, demoted)
+}
+
+func (w *world) demoteHoweverFew() (docs int) {
+	for _, s := range w.shards {
+		snap, err := s.snapshot()
+		require.NoError(w.t, err)
+		for i, c := range snap.contents {
+			found, err := findDemotions(w.t.Context(), snap, snap.searchable[i])
+			require.NoError(w.t, err)
+			s.keepDemotions(snap, c, found)
+			docs += found.ByTier.Count()
+		}
+		snap.Release()
+	}
+	return docs
 }

@@ -44,6 +44,10 @@ func (s *Shard) nextJob() job {
 	if next := s.nextOutlook(); next != nil {
 		return next
 	}
+	if s.demotionsDue {
+		s.demotionsDue = false
+		return s.demote
+	}
 	quiet := s.now().Sub(s.changed)
 	s.unsettled.Store(s.auditDue || s.wouldMerge())
 	if !s.unsettled.Load() {
@@ -350,6 +354,8 @@ func (s *Shard) mergeContents(inputs []content, output mergeOutput) job {
 				merged[0] = merged[0].promote(r.Run)
 			}
 		}
+		hadDemotions := func(c content) bool { return c.demoted != nil && slices.Contains(parts, c.part) }
+		s.demotionsDue = s.demotionsDue || slices.ContainsFunc(s.current.contents, hadDemotions)
 		contents := slices.DeleteFunc(slices.Concat(merged, s.current.contents), func(c content) bool { return slices.Contains(parts, c.part) })
 		slices.SortStableFunc(contents, func(a, b content) int { return int(b.Len()) - int(a.Len()) })
 		s.install(contents, s.current.runs, nil, sights)

@@ -101,8 +101,11 @@ type Shard struct {
 	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
-	hugePushes int       // counts those among staged
-	holds      int       // see HoldContent
+	// demotionsDue says that many docs may rank worse than their segments know. refiled counts towards that.
+	demotionsDue bool
+	refiled      int
+	hugePushes   int // counts those among staged
+	holds        int // see HoldContent
 
 	// keepsOnly is set while Cut has the shard. Merges then drop all other blobs.
 	keepsOnly func(blob.ID) bool

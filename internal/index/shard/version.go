@@ -124,6 +124,7 @@ type content struct {
 	*segment.Segment
 	*part
 	promoted scan.Promotions
+	demoted  *scan.Demotions
 	// dropping holds the docs that a merge is dropping, which no new push may depend on. It may be nil.
 	dropping *roaring.Bitmap
 }
@@ -168,7 +169,7 @@ func stackOf(runs []run) locations.Stack {
 func searchable(contents []content) []scan.Content {
 	all := make([]scan.Content, len(contents))
 	for i, c := range contents {
-		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted}
+		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted, Demoted: c.demoted}
 	}
 	return all
 }
@@ -301,6 +302,7 @@ func (c content) with(gained scan.Promotions) content {
 
 // promote returns c with the promotions that a run calls for.
 func (c content) promote(r *locations.Run) content {
+	c.demoted = c.demotionsAfter(r)
 	return c.with(c.promotionsFor(locations.Stack{r}, sched.NewPacer(context.Background())))
 }
 

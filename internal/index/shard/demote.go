@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/scan"
+)
+
+// noteRefiled counts the locations that a step may have demoted. The caller holds write.
+func (s *Shard) noteRefiled(events int) {
+	s.refiled += events
+	if s.refiled > freePromotions {
+		s.refiled, s.demotionsDue = 0, true
+	}
+}
+
+// demote is the job that finds every segment's demotions.
+func (s *Shard) demote(ctx context.Context) error {
+	snap, err := s.snapshot()
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	for i, c := range snap.contents {
+		found, err := findDemotions(ctx, snap, snap.searchable[i])
+		if err != nil {
+			return err
+		}
+		if found.ByTier.Count() <= freePromotions { // They are too few to slow a search.
+			found = nil
+		}
+		s.keepDemotions(snap, c, found)
+	}
+	return nil
+}
+
+// findDemotions returns those of one of a snapshot's segments.
+func findDemotions(ctx context.Context, snap snapshot, in scan.Content) (*scan.Demotions, error) {
+	found := &scan.Demotions{From: snap.Epoch, ByTier: scan.Promotions{}}
+	var spans locations.Spans
+	for doc := range in.Len() {
+		if err := sched.Pause(ctx); err != nil {
+			return nil, err
+		}
+		spans = snap.stack.Find(in.Key(doc).ID, spans)
+		tiers := spans.BestTiersFrom(snap.Epoch)
+		if in.IsDemoted(doc, tiers) {
+			found.ByTier.Add(doc, tiers)
+		} else {
+			found.Others = append(found.Others, doc)
+		}
+	}
+	return found, nil
+}
+
+// keepDemotions gives a segment those that were found in a snapshot.
+func (s *Shard) keepDemotions(snap snapshot, judged content, found *scan.Demotions) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	i := slices.IndexFunc(s.current.contents, func(c content) bool { return c.part == judged.part })
+	if i < 0 { // A merge has taken its docs.
+		s.demotionsDue = s.demotionsDue || found != nil
+		return
+	}
+	if found == nil && s.current.contents[i].demoted == nil {
+		return
+	}
+	judged.demoted = found
+	for _, r := range s.current.stack {
+		if !slices.Contains(snap.stack, r) {
+			judged.demoted = judged.demotionsAfter(r)
+		}
+	}
+	s.demotionsDue = s.demotionsDue || found != nil && judged.demoted == nil
+	contents := slices.Clone(s.current.contents)
+	contents[i].demoted = judged.demoted
+	s.install(contents, s.current.runs, nil)
+}
+
+// demotionsAfter returns demotions that hold with a new run too. After a large run it returns nil, and leaves the work to demote.
+func (c content) demotionsAfter(r *locations.Run) *scan.Demotions {
+	if c.demoted == nil || r.Blobs() >= rehearsedPush {
+		return nil
+	}
+	gained := scan.Promotions{}
+	for id, tiers := range r.BlobTiers() {
+		if doc, ok := c.Find(id); ok && !c.demoted.Others.Has(doc) {
+			gained.Add(doc, tiers)
+		}
+	}
+	for tier, docs := range gained {
+		docs = slices.DeleteFunc(docs, c.demoted.ByTier[tier].Has)
+		slices.Sort(docs)
+		gained[tier] = docs
+		if len(docs) == 0 {
+			delete(gained, tier) // Its list needn't be copied.
+		}
+	}
+	return &scan.Demotions{From: c.demoted.From, Others: c.demoted.Others, ByTier: c.demoted.ByTier.With(gained)}
+}
