@@ -4944,7 +4944,16 @@ type Refiling struct {
 	Word    uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
 	Changed uint64 `protobuf:"varint,6,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Meta.age_us as it began.
-	BeganAgeUs    uint64 `protobuf:"varint,7,opt,name=began_age_us,json=beganAgeUs,proto3" json:"began_age_us,omitempty"`
+	BeganAgeUs uint64 `protobuf:"varint,7,opt,name=began_age_us,json=beganAgeUs,proto3" json:"began_age_us,omitempty"`
+	// The rest is from format 6.
+	// If set, shards go on towards this earlier Word. The first change that it lacks came at the epoch diverged.
+	Goal          uint32 `protobuf:"fixed32,560,opt,name=goal,proto3" json:"goal,omitempty"`
+	Diverged      uint64 `protobuf:"varint,561,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	DivergedAgeUs uint64 `protobuf:"varint,562,opt,name=diverged_age_us,json=divergedAgeUs,proto3" json:"diverged_age_us,omitempty"`
+	// If it follows another at once: the epoch of the first change that filed lacks. began_age_us is of then too.
+	Since uint64 `protobuf:"varint,563,opt,name=since,proto3" json:"since,omitempty"`
+	// The last epoch at which something began to wait for it.
+	Awaited       uint64 `protobuf:"varint,564,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5024,6 +5033,41 @@ func (x *Refiling) GetChanged() uint64 {
 func (x *Refiling) GetBeganAgeUs() uint64 {
 	if x != nil {
 		return x.BeganAgeUs
+	}
+	return 0
+}
+
+func (x *Refiling) GetGoal() uint32 {
+	if x != nil {
+		return x.Goal
+	}
+	return 0
+}
+
+func (x *Refiling) GetDiverged() uint64 {
+	if x != nil {
+		return x.Diverged
+	}
+	return 0
+}
+
+func (x *Refiling) GetDivergedAgeUs() uint64 {
+	if x != nil {
+		return x.DivergedAgeUs
+	}
+	return 0
+}
+
+func (x *Refiling) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Refiling) GetAwaited() uint64 {
+	if x != nil {
+		return x.Awaited
 	}
 	return 0
 }
@@ -6059,7 +6103,9 @@ type AccessChange struct {
 	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
 	Word  uint32                 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
 	// If not zero, shards keep the files under this Word until a later change without it: see Refiling.
-	StaysFiled    uint32 `protobuf:"fixed32,3,opt,name=stays_filed,json=staysFiled,proto3" json:"stays_filed,omitempty"`
+	StaysFiled uint32 `protobuf:"fixed32,3,opt,name=stays_filed,json=staysFiled,proto3" json:"stays_filed,omitempty"`
+	// If not zero, the later change will be to this Word first.
+	Goal          uint32 `protobuf:"fixed32,560,opt,name=goal,proto3" json:"goal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6111,6 +6157,13 @@ func (x *AccessChange) GetWord() uint32 {
 func (x *AccessChange) GetStaysFiled() uint32 {
 	if x != nil {
 		return x.StaysFiled
+	}
+	return 0
+}
+
+func (x *AccessChange) GetGoal() uint32 {
+	if x != nil {
+		return x.Goal
 	}
 	return 0
 }
@@ -6921,7 +6974,7 @@ const file_log_proto_rawDesc = "" +
 	"pushNumber\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\aR\x06before\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x04R\x05began\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xb0\x01\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xbd\x02\n" +
 	"\bRefiling\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05filed\x18\x02 \x01(\aR\x05filed\x12\x14\n" +
@@ -6930,7 +6983,12 @@ const file_log_proto_rawDesc = "" +
 	"\x04word\x18\x05 \x01(\aR\x04word\x12\x18\n" +
 	"\achanged\x18\x06 \x01(\x04R\achanged\x12 \n" +
 	"\fbegan_age_us\x18\a \x01(\x04R\n" +
-	"beganAgeUs\"V\n" +
+	"beganAgeUs\x12\x13\n" +
+	"\x04goal\x18\xb0\x04 \x01(\aR\x04goal\x12\x1b\n" +
+	"\bdiverged\x18\xb1\x04 \x01(\x04R\bdiverged\x12'\n" +
+	"\x0fdiverged_age_us\x18\xb2\x04 \x01(\x04R\rdivergedAgeUs\x12\x15\n" +
+	"\x05since\x18\xb3\x04 \x01(\x04R\x05since\x12\x19\n" +
+	"\aawaited\x18\xb4\x04 \x01(\x04R\aawaited\"V\n" +
 	"\n" +
 	"ReaderList\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
@@ -7043,12 +7101,13 @@ const file_log_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"&\n" +
 	"\fUpdateParent\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\x06R\x06parent\"W\n" +
+	"\x06parent\x18\x03 \x01(\x06R\x06parent\"l\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\x12\x1f\n" +
 	"\vstays_filed\x18\x03 \x01(\aR\n" +
-	"staysFiled\"5\n" +
+	"staysFiled\x12\x13\n" +
+	"\x04goal\x18\xb0\x04 \x01(\aR\x04goal\"5\n" +
 	"\tListOwner\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\rR\x04list\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"E\n" +

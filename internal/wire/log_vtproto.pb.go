@@ -4642,6 +4642,42 @@ func (m *Refiling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Awaited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Since != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.DivergedAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedAgeUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Diverged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Goal != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Goal))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x85
+	}
 	if m.BeganAgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganAgeUs))
 		i--
@@ -5682,6 +5718,14 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Goal != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Goal))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x85
 	}
 	if m.StaysFiled != 0 {
 		i -= 4
@@ -7965,6 +8009,21 @@ func (m *Refiling) SizeVT() (n int) {
 	if m.BeganAgeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganAgeUs))
 	}
+	if m.Goal != 0 {
+		n += 6
+	}
+	if m.Diverged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Diverged))
+	}
+	if m.DivergedAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DivergedAgeUs))
+	}
+	if m.Since != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Since))
+	}
+	if m.Awaited != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Awaited))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8368,6 +8427,9 @@ func (m *AccessChange) SizeVT() (n int) {
 	}
 	if m.StaysFiled != 0 {
 		n += 5
+	}
+	if m.Goal != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20077,6 +20139,92 @@ func (m *Refiling) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Goal", wireType)
+			}
+			m.Goal = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Goal = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			m.Diverged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Diverged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 562:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedAgeUs", wireType)
+			}
+			m.DivergedAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedAgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 563:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+			}
+			m.Since = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Since |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 564:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			m.Awaited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Awaited |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22702,6 +22850,16 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StaysFiled = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 560:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Goal", wireType)
+			}
+			m.Goal = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Goal = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		default:
 			iNdEx = preIndex

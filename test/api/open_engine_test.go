@@ -19,7 +19,6 @@ func loneWorld(t *testing.T, flags ...string) *world {
 
 func TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a huge repository ranks as before while it is refiled")
 	w := loneWorld(t)
 	w.put("small", contract.Settings{Public: true, Stars: 300})
 	w.push("small", files{"x.go": "// needle one\n"})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -113,10 +114,11 @@ func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
 // planRehearsals brings the list up to a step that has been applied, and has given some repositories new files.
 func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 	deferred := map[uint32]locations.Filing{}
-	for _, a := range step.Access {
+	changes := s.changesOfGoals(step.Access)
+	for _, a := range changes {
 		delete(deferred, a.Repo)
 		if a.IsDeferred() {
-			deferred[a.Repo] = s.filingOf(a.Word, segment.Undated)
+			deferred[a.Repo] = s.filingOf(cmp.Or(a.Goal, a.Word), segment.Undated)
 		}
 	}
 	if len(s.rehearsals)+len(deferred) == 0 {
@@ -124,15 +126,28 @@ func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 	}
 	for i, r := range s.rehearsals {
 		isOutdatedBy := func(a *wire.AccessChange) bool { return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo }
-		if slices.ContainsFunc(step.Access, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
+		if slices.ContainsFunc(changes, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
 			r.end()
-			s.rehearsals[i] = &rehearsal{plan: r.after(step.Access)}
+			s.rehearsals[i] = &rehearsal{plan: r.after(changes)}
 		}
 	}
 	if len(deferred) > 0 {
 		s.rehearsals = append(s.rehearsals, &rehearsal{plan: plan{filings: deferred, deferredAt: step.Epoch}})
 	}
 	s.dropRehearsals(func(r *rehearsal) bool { return r.isRefiling() && len(r.filings) == 0 })
+}
+
+// changesOfGoals leaves out the changes whose goal a refiling has already.
+func (s *Shard) changesOfGoals(all []*wire.AccessChange) (changes []*wire.AccessChange) {
+	for _, a := range all {
+		hasGoal := func(r *rehearsal) bool {
+			return r.isRefiling() && r.filings[a.Repo] == s.filingOf(a.Goal, segment.Undated)
+		}
+		if a.Goal == 0 || !slices.ContainsFunc(s.rehearsals, hasGoal) {
+			changes = append(changes, a)
+		}
+	}
+	return changes
 }
 
 // after returns what is left to do once some changes of access have come.

@@ -146,6 +146,27 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 }
 
 // A file that is removed in between may be a secret that had to go before the repository was made public.
+func TestAChangeThatKeepsTheGoalKeepsTheRehearsal(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.reserve(1, 2)
+	w.push(1, numbered(10, "text"))
+	first, second := uint32(access.Private(1)), uint32(access.Private(2))
+	w.deferWord(1, access.Private(1))
+	w.rehearse()
+	later := w.deferred(1, access.Private(2))
+	later.Goal = first
+	w.apply(&wire.Update{Access: []*wire.AccessChange{later}})
+	require.Zero(t, s.Unrehearsed())
+
+	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: first}, {Repo: 1, Word: second, StaysFiled: first}}})
+	require.Equal(t, w.epoch(), s.Unrehearsed().Refiling)
+	w.rehearse()
+	w.setWord(1, access.Private(2))
+	require.Empty(t, s.rehearsals)
+	w.checkPathsAndText(w.epoch())
+}
+
 func TestEveryLargePushOfAQueueIsRehearsedInItsTurn(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]

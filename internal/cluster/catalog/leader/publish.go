@@ -30,10 +30,10 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 	rest := &unpublished{pending: pending}
 	s.steps.review(s.meta.Visible, pending)
 	for repo, queue := range pending {
-		if s.refilings[repo] != nil {
-			continue
-		}
 		for _, push := range queue {
+			if push.WaitsFor(s.refilings[repo]) {
+				break
+			}
 			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
 			waits[push.Push.Seq] = wait
 			if !isOver || !s.steps.hasRoomFor(push) {

@@ -80,6 +80,21 @@ func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	})
 }
 
+// removesReaders reports whether a change may take a repository from someone.
+func removesReaders(repo *wire.Repo, c *wire.SetRepo) bool {
+	if repo.Public {
+		return c.Public != nil && !*c.Public
+	}
+	if c.Readers == nil {
+		return false
+	}
+	staying := sortedSet(c.Readers.Principals)
+	return slices.ContainsFunc(repo.Readers, func(principal string) bool {
+		_, stays := slices.BinarySearch(staying, principal)
+		return !stays
+	})
+}
+
 // beginEmbargoes is called before a change that adds readers.
 func (t *txn) beginEmbargoes(repos []*wire.Repo, sameTeamsFrom uint64) {
 	var pushes []awaiting

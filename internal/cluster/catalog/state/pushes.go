@@ -343,9 +343,10 @@ func (t *txn) publish(seq uint64) {
 	if repo == nil {
 		return // Only if the database has failed.
 	}
-	if t.refilings.running[repo.Id] != nil || push.Replaces && !t.clearFor(push.Push) {
+	if push.WaitsFor(t.refilings.running[repo.Id]) || push.Replaces && !t.clearFor(push.Push) {
 		return // The leader will publish it in a later entry.
 	}
+	t.fileWithTheRest(repo.Id)
 	t.releaseTree(repo.Id, unshared(push.PushRow, push.Commit.Tree, repo.Indexed.GetTree()))
 	t.renameDefault(repo, push.Commit)
 	repo.Indexed = push.Commit

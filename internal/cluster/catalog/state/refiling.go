@@ -8,6 +8,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -23,6 +25,15 @@ import (
 //   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its files. New readers wait, as in an embargo.
 //   - It ranks by the Word that it is filed under, on every replica. Qualifiers go by the new one.
 //   - None of its pushes is published. Code that was public stays in everyone's sight, but only as the snapshot before the change has it.
+//
+// A further change usually gives the refiling a new goal, and shards start again. A stream of those would never let it end. So once something
+// waits for it, it keeps its goal, and another refiling follows at once for the rest. The pushes that have waited are published during that one.
+
+// chainFormat is the first in which refilings follow each other, and each has its own clock.
+const chainFormat = 6
+
+// longestUnbroken bounds the time for which some refiling is always running, since the horizon can stop only where none is.
+const longestUnbroken = 10 * limits.RefilingTime
 
 // HugeFiles is how many files a repository and its refs must have for each shard, for their refiling to be deferred.
 // Fewer take a shard under 5 ms, which is less than the second entry would.
@@ -106,50 +117,143 @@ func treeEntries(commit *wire.Commit) (entries uint64) {
 	return entries
 }
 
-// beginRefilings marks some of the entry's changes as deferred. One whose repository is being refiled already only gives that another goal.
+// beginRefilings marks some of the entry's changes as deferred. One whose repository is being refiled already joins that.
 func (t *txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uint32) {
 	if len(t.refilings.running) == 0 {
 		t.meta.RefilingSinceUs = t.meta.AgeUs
 	}
 	t.refilings.running = maps.Clone(t.refilings.running)
+	isAwaited := t.HasFormat(chainFormat) && slices.ContainsFunc(changes, t.isRefilingAwaited)
 	for _, c := range changes {
 		row := &wire.Refiling{Repo: c.Repo, Filed: before[c.Repo], Word: c.Word, Began: t.meta.Epoch, BeganAgeUs: t.meta.AgeUs, Changed: t.meta.Epoch}
 		if earlier := t.refilings.running[c.Repo]; earlier != nil {
 			row.Filed, row.Began, row.BeganAgeUs = earlier.Filed, earlier.Began, earlier.BeganAgeUs
+			row.Since, row.Awaited = earlier.Since, earlier.Awaited
+			if isAwaited {
+				t.keepGoal(row, earlier)
+			}
 		}
-		c.StaysFiled = row.Filed
+		c.StaysFiled, c.Goal = row.Filed, row.Goal
 		t.put(refilingKey(row), row)
 		t.refilings.running[c.Repo] = row
 	}
 }
 
-// endRefilings ends those that the leader has found ready. If some have been running for limits.RefilingTime
-// without a break, it ends all, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
-func (t *txn) endRefilings() {
-	if len(t.refilings.running) == 0 {
+// isRefilingAwaited reports whether an answer or a push waits for a running refiling of a change's repository.
+func (t *txn) isRefilingAwaited(c *wire.AccessChange) bool {
+	r := t.refilings.running[c.Repo]
+	return r != nil && (r.Awaited != 0 || len(t.pushes.byRepo[c.Repo]) > 0)
+}
+
+// keepGoal lets shards go on with what they were rehearsing before a change.
+func (t *txn) keepGoal(row, earlier *wire.Refiling) {
+	goal := cmp.Or(earlier.Goal, earlier.Word)
+	if !areFiledAlike(goal, row.Word) {
 		return
 	}
-	through := t.batch.RefileThrough
-	if t.timeSince(t.meta.RefilingSinceUs) >= limits.RefilingTime {
-		through = t.meta.Epoch
+	row.Goal, row.Changed = goal, earlier.Changed
+	row.Diverged, row.DivergedAgeUs = t.meta.Epoch, t.meta.AgeUs
+	if earlier.Goal != 0 {
+		row.Diverged, row.DivergedAgeUs = earlier.Diverged, earlier.DivergedAgeUs
 	}
-	if through == 0 {
+}
+
+// areFiledAlike reports whether two Words are both public or both private. Only then does filing code under one of
+// them, in place of the other, put nothing private in everyone's sight.
+func areFiledAlike(first, second uint32) bool {
+	a, b := access.Word(first), access.Word(second)
+	return a != 0 && b != 0 && a.IsPublic() == b.IsPublic() && !a.IsOpening() && !b.IsOpening()
+}
+
+// endRefilings ends those that the leader has found ready, and those that are overdue.
+func (t *txn) endRefilings() {
+	if len(t.refilings.running) == 0 {
 		return
 	}
 	running := maps.Clone(t.refilings.running)
 	for _, repo := range slices.Sorted(maps.Keys(running)) {
 		r := running[repo]
-		if r.Changed > through {
+		isOverdue := t.isOverdue(r)
+		if r.Changed > t.batch.RefileThrough && !isOverdue {
 			continue
 		}
 		delete(running, repo)
-		ended := &wire.Refiling{Repo: repo, Filed: r.Filed, Began: r.Began, BeganAgeUs: r.BeganAgeUs, Ended: t.meta.Epoch}
+		ended := &wire.Refiling{Repo: repo, Filed: r.Filed, Began: r.Began, BeganAgeUs: r.BeganAgeUs, Since: r.Since, Ended: t.meta.Epoch}
 		t.put(refilingKey(ended), ended)
 		t.later(tableAtHorizon, choreDelete, refilingKey(ended))
 		t.refilings.ended = append(t.refilings.ended, ended)
-		t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word})
+		// Only a recovery vouches for its own entry, and it leaves none running.
+		if r.Goal == 0 || isOverdue || t.batch.RefileThrough >= t.meta.Epoch || r.Goal == r.Word {
+			t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word})
+		} else {
+			running[repo] = t.followRefiling(r)
+		}
 	}
 	t.refilings.running = running
+}
+
+// isOverdue reports whether a refiling must end unrehearsed, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
+func (t *txn) isOverdue(r *wire.Refiling) bool {
+	unbroken := t.timeSince(t.meta.RefilingSinceUs)
+	if !t.HasFormat(chainFormat) {
+		return unbroken >= limits.RefilingTime
+	}
+	return t.timeSince(r.BeganAgeUs) >= limits.RefilingTime || unbroken >= longestUnbroken
+}
+
+// followRefiling has shards take the step to a goal that was kept, and returns the refiling for the changes since.
+func (t *txn) followRefiling(r *wire.Refiling) *wire.Refiling {
+	next := &wire.Refiling{Repo: r.Repo, Filed: r.Goal, Word: r.Word, Began: t.meta.Epoch, Changed: t.meta.Epoch, Since: r.Diverged, BeganAgeUs: r.DivergedAgeUs}
+	if r.Awaited >= r.Diverged || len(t.pushes.byRepo[r.Repo]) > 0 {
+		next.Awaited = t.meta.Epoch
+	}
+	t.put(refilingKey(next), next)
+	t.update.Access = append(t.update.Access,
+		&wire.AccessChange{Repo: r.Repo, Word: r.Goal},
+		&wire.AccessChange{Repo: r.Repo, Word: r.Word, StaysFiled: r.Goal})
+	return next
+}
+
+// WaitsFor reports whether a push must wait for its repository's running refiling, which may be nil.
+func (p *Pending) WaitsFor(r *wire.Refiling) bool {
+	if r == nil {
+		return false
+	}
+	hasWaitedForAnother := r.Since != 0 && p.AcceptedEpoch <= r.Began
+	return !hasWaitedForAnother || p.Replaces || !areFiledAlike(r.Filed, r.Word)
+}
+
+// fileWithTheRest has shards file a push that this entry publishes like its repository's other files, and rehearse their refiling again.
+func (t *txn) fileWithTheRest(repo uint32) {
+	t.changeRefiling(repo, func(r *wire.Refiling) {
+		r.Changed, r.Goal = t.meta.Epoch, 0
+		t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word, StaysFiled: r.Filed})
+	})
+}
+
+// changeRefiling does nothing unless the repository has one running.
+func (t *txn) changeRefiling(repo uint32, change func(*wire.Refiling)) {
+	if t.refilings.running[repo] == nil {
+		return
+	}
+	row := proto.CloneOf(t.refilings.running[repo])
+	change(row)
+	t.put(refilingKey(row), row)
+	t.refilings.running = maps.Clone(t.refilings.running)
+	t.refilings.running[repo] = row
+}
+
+// ranksAsBefore reports whether a repository is being refiled for its stars, or for being a fork or archived.
+func (t *txn) ranksAsBefore(repo uint32) bool {
+	r := t.refilings.running[repo]
+	if r == nil || !t.HasFormat(chainFormat) {
+		return false
+	}
+	filed, own := access.Word(r.Filed), access.Word(r.Word)
+	ranksOtherwise := func(w access.Word) bool {
+		return w.Popularity() != own.Popularity() || w.IsFork() != own.IsFork() || w.IsArchived() != own.IsArchived()
+	}
+	return ranksOtherwise(filed) || r.Goal != 0 && ranksOtherwise(access.Word(r.Goal))
 }
 
 // timeSince takes an earlier age of the log. It returns at least a millisecond, so that a lag is never zero.
@@ -162,6 +266,9 @@ func (t *txn) appendRefiling(awaited []*wire.AwaitedPush, repo uint32) []*wire.A
 	if t.refilings.running[repo] == nil || t.Damaged(repo, t.meta.Epoch) {
 		return awaited
 	}
+	if t.HasFormat(chainFormat) {
+		t.changeRefiling(repo, func(r *wire.Refiling) { r.Awaited = t.meta.Epoch })
+	}
 	return append(awaited, &wire.AwaitedPush{Repo: repo})
 }
 
@@ -170,7 +277,8 @@ func (t *txn) refilingsInto(opens func(list uint32) bool) (awaited []*wire.Await
 	canRead := func(word access.Word) bool { return word.IsPublic() || word.IsOpening() || opens(word.List()) }
 	for _, repo := range slices.Sorted(maps.Keys(t.refilings.running)) {
 		r := t.refilings.running[repo]
-		if canRead(access.Word(r.Word)) && !canRead(access.Word(r.Filed)) {
+		readsMeanwhile := canRead(access.Word(r.Filed)) && (r.Goal == 0 || canRead(access.Word(r.Goal)))
+		if canRead(access.Word(r.Word)) && !readsMeanwhile {
 			awaited = t.appendRefiling(awaited, repo)
 		}
 	}
@@ -180,7 +288,7 @@ func (t *txn) refilingsInto(opens func(list uint32) bool) (awaited []*wire.Await
 // isRefilingSince reports whether first pages still have a repository as it was filed before an epoch's change.
 func (v *View) isRefilingSince(repo uint32, epoch uint64) bool {
 	for r := range v.refilings.at(max(v.meta.Visible, epoch)) { // A follower may have the change, and not yet the entry that makes it visible.
-		if r.Repo == repo && r.Began <= epoch {
+		if r.Repo == repo && cmp.Or(r.Since, r.Began) <= epoch {
 			return true
 		}
 	}

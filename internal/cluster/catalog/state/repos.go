@@ -105,7 +105,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	}
 	repo.Version = t.version()
 	result.Version, result.Repo = repo.Version, repo.Id
-	isGrant := awaitsPushes(repo, c)
+	isGrant, isRemoval := awaitsPushes(repo, c), removesReaders(repo, c)
 	if isGrant {
 		result.PushNumber, result.Awaited = t.awaitedPush(repo.Id), t.awaitedAmong(refs)
 	}
@@ -119,7 +119,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		t.putRepo(repo)
 		t.passOn(repo, refs)
 	})
-	if isGrant {
+	if isGrant || !isRemoval && t.ranksAsBefore(repo.Id) {
 		result.Awaited = t.appendRefiling(result.Awaited, repo.Id)
 	}
 	return nil

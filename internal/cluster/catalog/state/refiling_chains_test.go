@@ -1,0 +1,51 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
+	h := withFiles(t, HugeFiles)
+	toBob, toCy := setReaders("o/r", "user:ann", "user:bob"), setReaders("o/r", "user:bob", "user:cy")
+	h.write(&wire.Batch{}, toBob)
+	rehearsed := h.Meta().Epoch
+	push := h.push("o/r", "c2", 0)
+	h.write(&wire.Batch{}, toCy)
+
+	h.write(&wire.Batch{RefileThrough: rehearsed})
+	require.Equal(t, "- c1 wait", h.sees(0, "ann", "bob", "cy"))
+	require.True(t, h.isAnswered(toBob))
+	h.publish(push)
+	require.Equal(t, "- c2 wait", h.sees(0, "ann", "bob", "cy"))
+	require.False(t, h.isAnswered(toCy))
+
+	h.refile()
+	require.Equal(t, "- c2 c2", h.sees(0, "ann", "bob", "cy"))
+	require.True(t, h.isAnswered(toCy))
+	require.Empty(t, h.refilingRepos())
+}
+
+func TestARepositoryThatHasClosedAgainIsNeverFiledAsPublic(t *testing.T) {
+	h := withFiles(t, HugeFiles)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	rehearsed := h.Meta().Epoch
+	h.write(&wire.Batch{}, setPrivate("user:ann"))
+	h.write(&wire.Batch{RefileThrough: rehearsed})
+	require.Empty(t, h.lastChanges())
+}
+
+func TestEachRefilingHasItsOwnClock(t *testing.T) {
+	h := withFiles(t, HugeFiles)
+	h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", NewName: new("o/first")}))
+	h.withFiles(HugeFiles)
+	h.write(&wire.Batch{}, setReaders("o/first"))
+	h.write(&wire.Batch{ElapsedUs: uint64((limits.RefilingTime - time.Second).Microseconds())}, setReaders("o/r"))
+	h.write(&wire.Batch{ElapsedUs: uint64(time.Second.Microseconds())})
+	require.Equal(t, []uint32{h.repo("o/r").Id}, h.refilingRepos())
+}
