@@ -173,31 +173,29 @@ func TestACountWaitsForAPeerThatFallsSilent(t *testing.T) {
 	})
 }
 
-func TestOnlyTwinsThatFallSilentTogetherAreSoonMissing(t *testing.T) {
-	const soon = 450 * time.Millisecond
+func TestSilentTwinsAreMissingOnlyAfterAFullWait(t *testing.T) {
 	bothPause := func(c *wideCluster) { c.strikePair(60, pause) }
 	for name, test := range map[string]struct {
-		strike      func(*wideCluster)
-		shards      int
-		timeout     time.Duration
-		isCutSooner bool
+		strike  func(*wideCluster)
+		shards  int
+		timeout time.Duration
 	}{
-		"a wide search":   {bothPause, 2 * widePairs, roundTime, true},
-		"a narrow search": {bothPause, 64, roundTime, true},
-		"a long timeout":  {bothPause, 2 * widePairs, 10 * time.Second, false},
+		"a wide search":   {bothPause, 2 * widePairs, roundTime},
+		"a narrow search": {bothPause, 64, roundTime},
+		"a long timeout":  {bothPause, 2 * widePairs, 10 * time.Second},
 		"after another's stall": {func(c *wideCluster) {
-			c.processes[0].slowBy(longStall)
+			c.processes[0].slowBy(silentHedge)
 			c.gateways[0].Route(0).Peers[0].ping()
 			time.Sleep(time.Second)
 			c.processes[0].slowBy(0)
 			bothPause(c)
-		}, 2 * widePairs, roundTime, false},
+		}, 2 * widePairs, roundTime},
 		"one after the other": {func(c *wideCluster) {
 			pause(&c.processes[60].way)
 			c.gateways[0].Route(60).Peers[0].ping()
 			time.Sleep(time.Second)
 			pause(&c.processes[61].way)
-		}, 2 * widePairs, roundTime, false},
+		}, 2 * widePairs, roundTime},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble(t, func(t *testing.T) {
@@ -210,7 +208,7 @@ func TestOnlyTwinsThatFallSilentTogetherAreSoonMissing(t *testing.T) {
 				found, verdict := c.gateways[0].Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards[:test.shards]}, 0)
 				require.Len(t, found.Answered, test.shards-2)
 				require.Empty(t, verdict.Late)
-				require.Equal(t, test.isCutSooner, time.Since(began) < soon, "it took %v", time.Since(began))
+				require.GreaterOrEqual(t, time.Since(began), roundTime)
 			})
 		})
 	}
