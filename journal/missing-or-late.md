@@ -31,3 +31,5 @@ So in a map of 48 routes or more, replicas that have all ignored pings for 350 m
 
 Twice the calm p99 would need about 150 ms. That is less than TCP takes to resend one packet, so a network that loses a few would make answers partial.
 On the benchmark, the p99 of the first 5 s fell from 906 to 525 ms. Each is one run, and the later one had the busier host.
+
+This rule was [later removed](bugs/twins-that-stalled-were-missing.md), since it called shards missing that could answer.

@@ -669,7 +669,9 @@ type SearchRequest struct {
 	Rate float64 `protobuf:"fixed64,23,opt,name=rate,proto3" json:"rate,omitempty"`
 	// How many shards the round asks in all, if those here are a part of them. The more there
 	// are, the less each need look at to estimate the rest of the work, or to say why there is no hit.
-	OfShards      uint32 `protobuf:"varint,24,opt,name=of_shards,json=ofShards,proto3" json:"of_shards,omitempty"`
+	OfShards uint32 `protobuf:"varint,24,opt,name=of_shards,json=ofShards,proto3" json:"of_shards,omitempty"`
+	// It asks for no hits, but for a Census.
+	Census        bool `protobuf:"varint,560,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *SearchRequest) GetOfShards() uint32 {
 	return 0
 }
 
+func (x *SearchRequest) GetCensus() bool {
+	if x != nil {
+		return x.Census
+	}
+	return false
+}
+
 // Scans is a process's answer to a SearchRequest. No two of its scans have a shard in common.
 type Scans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -899,7 +908,8 @@ type SearchResponse struct {
 	Work      *Work             `protobuf:"bytes,6,opt,name=work,proto3" json:"work,omitempty"`
 	// A query.Obstacles: what may hide a match in readable files that the query doesn't rule out.
 	// Only a scan that counts oversized files, has no after and finds no hit looks for them.
-	Obstacles     uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
+	Obstacles     uint32  `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
+	Census        *Census `protobuf:"bytes,560,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +991,13 @@ func (x *SearchResponse) GetObstacles() uint32 {
 		return x.Obstacles
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetCensus() *Census {
+	if x != nil {
+		return x.Census
+	}
+	return nil
 }
 
 type Hit struct {
@@ -2950,6 +2967,84 @@ func (x *ExportPlace) GetCounted() bool {
 	return false
 }
 
+// Census counts, or estimates, the live locations in a query's scope.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	BinarySources uint64                 `protobuf:"varint,2,opt,name=binary_sources,json=binarySources,proto3" json:"binary_sources,omitempty"`
+	LfsSources    uint64                 `protobuf:"varint,3,opt,name=lfs_sources,json=lfsSources,proto3" json:"lfs_sources,omitempty"`
+	Sources       uint64                 `protobuf:"varint,4,opt,name=sources,proto3" json:"sources,omitempty"`
+	// Those of the sources whose language has no definitions.
+	Undefined     uint64 `protobuf:"varint,5,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_search_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Census) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Census) GetBinarySources() uint64 {
+	if x != nil {
+		return x.BinarySources
+	}
+	return 0
+}
+
+func (x *Census) GetLfsSources() uint64 {
+	if x != nil {
+		return x.LfsSources
+	}
+	return 0
+}
+
+func (x *Census) GetSources() uint64 {
+	if x != nil {
+		return x.Sources
+	}
+	return 0
+}
+
+func (x *Census) GetUndefined() uint64 {
+	if x != nil {
+		return x.Undefined
+	}
+	return 0
+}
+
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
@@ -3000,7 +3095,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xc3\x04\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xdc\x04\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -3021,7 +3116,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x12\x14\n" +
 	"\x05brief\x18\x16 \x01(\bR\x05brief\x12\x12\n" +
 	"\x04rate\x18\x17 \x01(\x01R\x04rate\x12\x1b\n" +
-	"\tof_shards\x18\x18 \x01(\rR\bofShards\x1a9\n" +
+	"\tof_shards\x18\x18 \x01(\rR\bofShards\x12\x17\n" +
+	"\x06census\x18\xb0\x04 \x01(\bR\x06census\x1a9\n" +
 	"\vResumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"m\n" +
@@ -3029,7 +3125,7 @@ const file_search_proto_rawDesc = "" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12(\n" +
 	"\x04list\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x04list\x12\x1e\n" +
 	"\x04load\x18\x03 \x01(\v2\n" +
-	".spur.LoadR\x04load\"\xc8\x02\n" +
+	".spur.LoadR\x04load\"\xef\x02\n" +
 	"\x0eSearchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12\x1d\n" +
 	"\x04hits\x18\x02 \x03(\v2\t.spur.HitR\x04hits\x12\x18\n" +
@@ -3038,7 +3134,8 @@ const file_search_proto_rawDesc = "" +
 	"\toversized\x18\x05 \x03(\v2#.spur.SearchResponse.OversizedEntryR\toversized\x12\x1e\n" +
 	"\x04work\x18\x06 \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\x1c\n" +
-	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x1a<\n" +
+	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x12%\n" +
+	"\x06census\x18\xb0\x04 \x01(\v2\f.spur.CensusR\x06census\x1a<\n" +
 	"\x0eOversizedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"7\n" +
@@ -3240,7 +3337,14 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted2\x82\x02\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"\x9e\x01\n" +
+	"\x06Census\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\x12%\n" +
+	"\x0ebinary_sources\x18\x02 \x01(\x04R\rbinarySources\x12\x1f\n" +
+	"\vlfs_sources\x18\x03 \x01(\x04R\n" +
+	"lfsSources\x12\x18\n" +
+	"\asources\x18\x04 \x01(\x04R\asources\x12\x1c\n" +
+	"\tundefined\x18\x05 \x01(\x04R\tundefined2\x82\x02\n" +
 	"\x06Shards\x12*\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\v.spur.Scans\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x120\n" +
@@ -3261,7 +3365,7 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
@@ -3297,9 +3401,10 @@ var file_search_proto_goTypes = []any{
 	(*Cursor)(nil),         // 31: spur.Cursor
 	(*ExportCursor)(nil),   // 32: spur.ExportCursor
 	(*ExportPlace)(nil),    // 33: spur.ExportPlace
-	nil,                    // 34: spur.SearchRequest.ResumeEntry
-	nil,                    // 35: spur.SearchResponse.OversizedEntry
-	nil,                    // 36: spur.CountResponse.OversizedEntry
+	(*Census)(nil),         // 34: spur.Census
+	nil,                    // 35: spur.SearchRequest.ResumeEntry
+	nil,                    // 36: spur.SearchResponse.OversizedEntry
+	nil,                    // 37: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	7,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -3312,51 +3417,52 @@ var file_search_proto_depIdxs = []int32{
 	3,  // 7: spur.RefScope.terms:type_name -> spur.RefTerm
 	1,  // 8: spur.SearchRequest.view:type_name -> spur.View
 	14, // 9: spur.SearchRequest.detail:type_name -> spur.Detail
-	34, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	35, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
 	10, // 11: spur.Scans.list:type_name -> spur.SearchResponse
 	13, // 12: spur.Scans.load:type_name -> spur.Load
 	11, // 13: spur.SearchResponse.hits:type_name -> spur.Hit
-	35, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	36, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	12, // 15: spur.SearchResponse.work:type_name -> spur.Work
-	19, // 16: spur.Hit.file:type_name -> spur.File
-	1,  // 17: spur.FetchRequest.view:type_name -> spur.View
-	16, // 18: spur.FetchRequest.wants:type_name -> spur.Want
-	14, // 19: spur.FetchRequest.detail:type_name -> spur.Detail
-	20, // 20: spur.Want.after_location:type_name -> spur.Location
-	17, // 21: spur.Want.pending:type_name -> spur.Pending
-	19, // 22: spur.FetchResponse.files:type_name -> spur.File
-	12, // 23: spur.FetchResponse.work:type_name -> spur.Work
-	20, // 24: spur.File.locations:type_name -> spur.Location
-	16, // 25: spur.File.rest:type_name -> spur.Want
-	19, // 26: spur.File.later_parts:type_name -> spur.File
-	1,  // 27: spur.CountRequest.view:type_name -> spur.View
-	0,  // 28: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	23, // 29: spur.CountResponse.counts:type_name -> spur.ShardCount
-	36, // 30: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	12, // 31: spur.CountResponse.work:type_name -> spur.Work
-	24, // 32: spur.ShardCount.groups:type_name -> spur.Group
-	16, // 33: spur.LookupRequest.wants:type_name -> spur.Want
-	27, // 34: spur.LookupResponse.found:type_name -> spur.Found
-	12, // 35: spur.LookupResponse.work:type_name -> spur.Work
-	30, // 36: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	31, // 37: spur.ExportCursor.search:type_name -> spur.Cursor
-	33, // 38: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	16, // 39: spur.ExportPlace.partly:type_name -> spur.Want
-	8,  // 40: spur.Shards.Search:input_type -> spur.SearchRequest
-	15, // 41: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	21, // 42: spur.Shards.Count:input_type -> spur.CountRequest
-	25, // 43: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	28, // 44: spur.Shards.Digest:input_type -> spur.DigestRequest
-	9,  // 45: spur.Shards.Search:output_type -> spur.Scans
-	18, // 46: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	22, // 47: spur.Shards.Count:output_type -> spur.CountResponse
-	26, // 48: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	29, // 49: spur.Shards.Digest:output_type -> spur.DigestResponse
-	45, // [45:50] is the sub-list for method output_type
-	40, // [40:45] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 16: spur.SearchResponse.census:type_name -> spur.Census
+	19, // 17: spur.Hit.file:type_name -> spur.File
+	1,  // 18: spur.FetchRequest.view:type_name -> spur.View
+	16, // 19: spur.FetchRequest.wants:type_name -> spur.Want
+	14, // 20: spur.FetchRequest.detail:type_name -> spur.Detail
+	20, // 21: spur.Want.after_location:type_name -> spur.Location
+	17, // 22: spur.Want.pending:type_name -> spur.Pending
+	19, // 23: spur.FetchResponse.files:type_name -> spur.File
+	12, // 24: spur.FetchResponse.work:type_name -> spur.Work
+	20, // 25: spur.File.locations:type_name -> spur.Location
+	16, // 26: spur.File.rest:type_name -> spur.Want
+	19, // 27: spur.File.later_parts:type_name -> spur.File
+	1,  // 28: spur.CountRequest.view:type_name -> spur.View
+	0,  // 29: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	23, // 30: spur.CountResponse.counts:type_name -> spur.ShardCount
+	37, // 31: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	12, // 32: spur.CountResponse.work:type_name -> spur.Work
+	24, // 33: spur.ShardCount.groups:type_name -> spur.Group
+	16, // 34: spur.LookupRequest.wants:type_name -> spur.Want
+	27, // 35: spur.LookupResponse.found:type_name -> spur.Found
+	12, // 36: spur.LookupResponse.work:type_name -> spur.Work
+	30, // 37: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	31, // 38: spur.ExportCursor.search:type_name -> spur.Cursor
+	33, // 39: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	16, // 40: spur.ExportPlace.partly:type_name -> spur.Want
+	8,  // 41: spur.Shards.Search:input_type -> spur.SearchRequest
+	15, // 42: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	21, // 43: spur.Shards.Count:input_type -> spur.CountRequest
+	25, // 44: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	28, // 45: spur.Shards.Digest:input_type -> spur.DigestRequest
+	9,  // 46: spur.Shards.Search:output_type -> spur.Scans
+	18, // 47: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	22, // 48: spur.Shards.Count:output_type -> spur.CountResponse
+	26, // 49: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	29, // 50: spur.Shards.Digest:output_type -> spur.DigestResponse
+	46, // [46:51] is the sub-list for method output_type
+	41, // [41:46] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3370,7 +3476,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -131,12 +131,15 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Up to d26cf91
 
+- [A gateway with no range stayed bypassed](a-spare-gateway-stayed-bypassed.md)
 - [A huge repository's refiling held up its rank, its new readers and its pushes](refilings-held-readers-pushes-and-ranks.md)
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
 - [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)
 - [After a huge repository lost a star, a common word found nothing](a-lost-star-emptied-common-searches.md)
+- [An empty answer blamed files that were rare in its scope](a-wide-empty-answer-blamed-rare-files.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
+- [Hidden oversized files slowed everyone's searches](hidden-oversized-files-slowed-searches.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)
 - [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
@@ -146,6 +149,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
 - [The room for files was given away twice](the-room-for-files-was-given-twice.md)
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)
+- [Twins that stalled for 350 ms were called missing](twins-that-stalled-were-missing.md)
+- [Wide pages held many times their memory](wide-pages-held-many-times-their-memory.md)
 - [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
 - [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)
 - [-o printed what was no match](only-matching-prints-no-match.md)

@@ -57,7 +57,7 @@ func mayJoin(joined, scan *wire.SearchResponse) bool {
 	farEnough := reachedEnd || len(joined.Covered) > 0 && bytes.Compare(scan.Covered, joined.Covered) >= 0
 	both := joined.Work.IndexNs + scan.Work.GetIndexNs()
 	brief := cost.IsBrief(scan.Work.GetIndexNs(), len(scan.Answered)) && cost.IsBrief(both, len(joined.Answered)+len(scan.Answered))
-	return farEnough && brief && !scan.OutOfBudget
+	return farEnough && brief && !scan.OutOfBudget && scan.Census == nil
 }
 
 func join(joined, scan *wire.SearchResponse) {

@@ -95,10 +95,12 @@ func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Mil
 
 func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }
 
-// shareOf returns how many of an answer's bytes go to part out of all its shards or files. A few usual files always fit.
+// shareOf returns how many of an answer's bytes go to part out of all its shards or files. Each gets some to spare, since files differ.
 func shareOf(bytes uint32, part, all int) uint32 {
-	const spare = 16 << 10
-	return min(bytes, uint32(int(bytes)*part/max(1, all))+spare)
+	// However many the parts are, their spare bytes add up to no more than allSpare.
+	const spare, allSpare = 16 << 10, 1 << 20
+	all = max(1, all)
+	return min(bytes, uint32(int(bytes)*part/all+min(spare, allSpare*part/all)))
 }
 
 // plan sends every round of a search to the same replicas, whose caches are then

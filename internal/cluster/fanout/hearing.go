@@ -8,9 +8,6 @@ import (
 // hearingLasts is how long one answer to a ping shows that this gateway isn't cut off. It outlasts a few peers that are dead.
 const hearingLasts = 4 * silenceTick
 
-// A ping that is answered after longStall shows, for stallsMatter, that this cluster's processes can be silent for long and yet live.
-const longStall, stallsMatter = sharedSilence / 2, 10 * time.Second
-
 // hearing tells a peer that is silent from a gateway that hears nobody, by pinging the others.
 type hearing struct {
 	peers []*Peer
@@ -19,8 +16,6 @@ type hearing struct {
 	// These are readings of clock: until when this gateway is known to hear, and when it may ping the next peer.
 	hearsUntil, nextPing time.Duration
 	turn                 int
-	// stallsUntil is the reading until which the last long stall matters.
-	stallsUntil time.Duration
 }
 
 // Introduce gives peers one hearing. A peer that has none is held to its silence at once.
@@ -64,21 +59,4 @@ func (h *hearing) pingNext() {
 			return
 		}
 	}
-}
-
-// notePing takes the time of a ping that was answered.
-func (h *hearing) notePing(took time.Duration) {
-	if h == nil || took < longStall {
-		return
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.stallsUntil = clock() + stallsMatter
-}
-
-// knowsOfStalls reports whether some peer has lately come back from a long silence.
-func (h *hearing) knowsOfStalls() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return clock() < h.stallsUntil
 }

@@ -240,7 +240,16 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 			d.forgone = addTo(d.forgone, bypassed, run)
 		}
 	}
-	return d, routes >= wideRoutes
+	if routes < wideRoutes {
+		return d, false
+	}
+	// A gateway without a range forgoes nothing, and needs trials all the same to be used again.
+	for i, other := range r.gateways {
+		if other != nil && !r.inUse[i] && !slices.ContainsFunc(d.forgone, func(p portion) bool { return p.owner == other }) {
+			d.forgone = addTo(d.forgone, other, d.portions[0].shards)
+		}
+	}
+	return d, true
 }
 
 // Search implements Shards.

@@ -134,10 +134,5 @@ func (m *monitor) pingWhileWanted() error {
 func (m *monitor) sendPing() error {
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
-	began := clock()
-	if err := m.askNothing(ctx); err != nil {
-		return err
-	}
-	m.hearing.Load().notePing(clock() - began)
-	return nil
+	return m.askNothing(ctx)
 }

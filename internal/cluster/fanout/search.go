@@ -145,7 +145,7 @@ func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchReque
 func narrowInto(part, req *wire.SearchRequest, shards []uint32, all int) {
 	*part = wire.SearchRequest{
 		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), all),
-		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate,
+		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate, Census: req.Census,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs, Brief: req.Brief,
 		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), all),
 		Detail: req.Detail, CountOversized: req.CountOversized, OfShards: max(req.OfShards, uint32(all)),

@@ -11,8 +11,6 @@ const (
 	minGiveUpAfter, maxGiveUpAfter = time.Second, pingTimeout / 2
 	// At the deadline, its shards are missing if it has ignored a ping for leastSilence, which fits a search of the default timeout.
 	leastSilence = 500 * time.Millisecond
-	// sharedSilence is enough for replicas that have fallen silent together. It outlasts TCP's resending of a lost packet.
-	sharedSilence = 350 * time.Millisecond
 )
 
 // waits says how long a request waits for a peer that has fallen silent.
@@ -42,8 +40,6 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	switch {
 	case s.waits == briefly:
 		return s.patience.seemsGone(h)
-	case !slices.ContainsFunc(c.groups, s.mayYetAnswer):
-		return true
 	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
 	default:
@@ -79,36 +75,13 @@ func (s *scatterer[Resp]) isGivenUp(g *group) bool {
 	return g.route.of >= wideRoutes && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }
 
-func (s *scatterer[Resp]) mayYetAnswer(g *group) bool {
-	return len(g.shards) > 0 && !s.lostAtOnce(g.route)
-}
-
-// lostAtOnce reports whether all of a route's replicas have fallen silent at about the same time, in a wide cluster.
-//
-// Twins are on different machines, and seldom stall together, so they have more likely lost their power or their network.
-// They hold a small part of the code, and nearly every search would wait for them. A request with a long timeout still does.
-// So do all, if the machines are so busy that others have stalled too.
-func (s *scatterer[Resp]) lostAtOnce(route *Route) bool {
-	if route.of < wideRoutes || len(route.Peers) < 2 || s.giveUpAfter > minGiveUpAfter {
-		return false
-	}
-	first := route.Peers[0].read().silence
-	for _, peer := range route.Peers {
-		h := peer.read()
-		if !s.patience.isIgnored(h, sharedSilence) || (h.silence-first).Abs() > sharedSilence {
-			return false
-		}
-	}
-	return !route.Peers[0].hearing.Load().knowsOfStalls()
-}
-
 // verdict lists the unanswered shards that aren't known to be missing.
 func (s *scatterer[Resp]) verdict(groups []*group) (v Verdict) {
 	for _, g := range groups {
 		mayServe := func(peer *Peer) bool {
 			return !s.patience.isIgnored(peer.read(), leastSilence) && !slices.Contains(g.declined, peer)
 		}
-		if s.mayYetAnswer(g) && slices.ContainsFunc(g.route.Peers, mayServe) {
+		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
 			v.Late = append(v.Late, g.shards...)
 		}
 	}

@@ -128,8 +128,13 @@ func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 		}
 	}
 	f.hits = inOrder(f.hits)
-	for _, hit := range f.hits[min(len(f.hits), f.limit):] {
-		hit.File = nil // It would take the room of the page's own files.
+	held := 0
+	for i, hit := range f.hits {
+		// A file past the page would take the room of the page's own, and those past a piece are fetched when their turn comes.
+		if i >= f.limit || held >= pieceBytes {
+			hit.File = nil
+		}
+		held += hit.File.SizeVT()
 	}
 }
 

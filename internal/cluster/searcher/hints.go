@@ -44,6 +44,9 @@ func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 // adviseWith takes the facts that the hits give, and adds the rest.
 func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice {
 	facts.Obstacles, facts.Absent = j.gaps.obstacles, j.begin.Absent
+	if facts.Empty {
+		facts.Obstacles &^= j.refutedObstacles()
+	}
 	facts.Readable = func(names []query.Term) []bool { return j.readable(ctx, names) }
 	facts.Called = func(name string) []string { return j.called(ctx, name) }
 	given := advice.For(j.query, facts)
@@ -51,6 +54,24 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
 	}
 	return given
+}
+
+// refutedObstacles returns those that were common among the few files of some process, and are rare in the whole scope.
+// Only then are all asked to count their files, which most empty searches never look at.
+func (j *job) refutedObstacles() query.Obstacles {
+	suspected := j.gaps.obstacles & scan.ObstaclesByShare
+	if suspected == 0 || len(j.shards) <= 1 {
+		return 0
+	}
+	found, _, _ := j.scan(j.drivenBy, inHits, &wire.SearchRequest{Shards: j.shards, Limit: 1, BudgetUs: 1, Census: true}) // Any shards that answer are a fair sample.
+	sum := &wire.Census{}
+	for _, part := range found.Scans {
+		sum.Add(part.Census, 1)
+	}
+	if sum.Files == 0 {
+		return 0
+	}
+	return suspected &^ scan.LikelyObstacles(sum)
 }
 
 // called returns the repositories whose names have this last part, among the first that

@@ -100,7 +100,8 @@ type job struct {
 	// rankedAt is the log's head at the first page, if this is a later one.
 	rankedAt uint64
 	// due is when the answer is due, or nil if it has no such time.
-	due *time.Time
+	due      *time.Time
+	drivenBy *driver
 }
 
 // gaps is what an answer leaves out, besides later pages.
@@ -141,7 +142,7 @@ func refsWork(begin *wire.BeginResponse, err error) time.Duration {
 
 func (s *Searcher) newJob(d *driver, who *wire.Credentials, q *query.Query, begin *wire.BeginResponse) *job {
 	begin.View.User = admit.CallerOf(who).ID()
-	j := &job{Searcher: s, caller: who, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
+	j := &job{Searcher: s, caller: who, query: q, begin: begin, shards: begin.Shards, due: &d.deadline, drivenBy: d}
 	j.gaps.missing = roaring.New()
 	if !begin.Scoped {
 		j.shards = begin.Cluster.Serving().List()

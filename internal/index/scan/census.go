@@ -10,12 +10,13 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // Any large scope has a binary file, one in Git LFS, and one in a language without definitions. They are a
 // likely cause of an empty answer only if the query chose its files, and a good part of those are such.
 const (
-	obstaclesByShare = query.BinarySources | query.LFSSources | query.NoDefinitions
+	ObstaclesByShare = query.BinarySources | query.LFSSources | query.NoDefinitions
 
 	unsearchedOneIn, undefinedOneIn = 20, 4
 	// mostCounted locations, or half as many, tell those shares well enough. Every empty answer with a path: pays for them.
@@ -24,56 +25,41 @@ const (
 	fewCounted = 12
 )
 
-// census counts the live locations in a query's scope.
-type census struct {
-	files, binarySources, lfsSources int
-	// undefined are those of the sources whose language has no definitions.
-	sources, undefined int
-}
-
-// likely returns those of the obstacles that the census bears out.
-func (c *census) likely() (found query.Obstacles) {
-	if c.binarySources > 0 && c.binarySources*unsearchedOneIn >= c.files {
+// LikelyObstacles returns those of the ObstaclesByShare that a census bears out.
+func LikelyObstacles(c *wire.Census) (found query.Obstacles) {
+	if c.BinarySources > 0 && c.BinarySources*unsearchedOneIn >= c.Files {
 		found |= query.BinarySources
 	}
-	if c.lfsSources > 0 && c.lfsSources*unsearchedOneIn >= c.files {
+	if c.LfsSources > 0 && c.LfsSources*unsearchedOneIn >= c.Files {
 		found |= query.LFSSources
 	}
-	if c.undefined > 0 && c.undefined*undefinedOneIn >= c.sources {
+	if c.Undefined > 0 && c.Undefined*undefinedOneIn >= c.Sources {
 		found |= query.NoDefinitions
 	}
 	return found
 }
 
-func (c *census) add(at locations.Ref) {
-	c.files++
+func countIn(c *wire.Census, at locations.Ref) {
+	c.Files++
 	role := locations.Role(at.Tier() / locations.Standings)
 	if at.Is(locations.IsBinarySource) && role <= locations.Document {
-		c.binarySources++
+		c.BinarySources++
 	}
 	if at.Is(locations.IsLFSPointer) && role <= locations.Document && linguist.SuggestsText(string(at.Path()), at.Language()) {
-		c.lfsSources++
+		c.LfsSources++
 	}
 	if role == locations.Source {
-		c.sources++
+		c.Sources++
 		if grammarAt(at) == symbols.None {
-			c.undefined++
+			c.Undefined++
 		}
 	}
-}
-
-func (c *census) include(other census) {
-	c.files += other.files
-	c.binarySources += other.binarySources
-	c.lfsSources += other.lfsSources
-	c.sources += other.sources
-	c.undefined += other.undefined
 }
 
 // sampledCensus counts the locations whose blobs' ids begin with the fewest zero bits that leave at most mostCounted.
 // So the sample doesn't depend on the order of the locations, which private pushes have a part in.
 type sampledCensus struct {
-	byZeros      [idBits + 1]census
+	byZeros      [idBits + 1]wire.Census
 	zeros, files int
 	// onlyFew gives up past fewCounted.
 	onlyFew bool
@@ -88,10 +74,10 @@ func leadingZeros(at locations.Ref) int {
 }
 
 func (s *sampledCensus) add(at locations.Ref) {
-	s.byZeros[leadingZeros(at)].add(at)
+	countIn(&s.byZeros[leadingZeros(at)], at)
 	s.files++
 	for s.files > mostCounted {
-		s.files -= s.byZeros[s.zeros].files
+		s.files -= int(s.byZeros[s.zeros].Files)
 		s.zeros++
 	}
 }
@@ -116,7 +102,8 @@ func (r *request) needsQualifier(e *query.Expr, isOfKind func(query.Kind) bool) 
 }
 
 // takeCensus needs a query that chooses its files or their language. Unless whole is set, it counts nothing of a scope that has more than a few.
-func (r *request) takeCensus(whole bool) (c census) {
+func (r *request) takeCensus(whole bool) *wire.Census {
+	c := &wire.Census{}
 	r.lookAtRuledOut()
 	if r.blind {
 		return c
@@ -130,8 +117,8 @@ func (r *request) takeCensus(whole bool) (c census) {
 			}
 		}
 	}
-	for _, part := range sample.byZeros[sample.zeros:] {
-		c.include(part)
+	for zeros := sample.zeros; zeros <= idBits; zeros++ {
+		c.Add(&sample.byZeros[zeros], 1<<sample.zeros)
 	}
 	return c
 }

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"math"
+
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -24,15 +26,7 @@ func (r *request) countOversized() (counts map[uint32]uint32) {
 }
 
 func (s *shardView) oversizedInScope() (count uint32) {
-	oversized := func(in *locations.Run) []uint32 { return in.With(locations.IsOversized, 0) }
-	for at := range s.Stack.LiveIn(s.view.ContentEpoch, oversized) {
-		if !s.spend(costOfSeek) {
-			return count
-		}
-		if s.inScope(at) {
-			count++
-		}
-	}
+	count = s.countInScope(locations.IsOversized, math.MaxUint32)
 	if s.readsCode() {
 		count += s.crowdedInScope()
 	}

@@ -25,8 +25,13 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 	if req.Brief {
 		run.spendLimit = cost.Brief(len(shards))
 	}
-	run.glances = true
+	run.glances = !req.Census
 	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
+		if req.Census {
+			resp.Census = j.takeCensus(true)
+			resp.Work = j.finishWork()
+			return j.err
+		}
 		j.describer.room = roomFor(req.InlineBytes)
 		s := search{scan: j.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
 		s.budget, s.settled = time.Duration(req.BudgetUs)*time.Microsecond, s.from
@@ -250,6 +255,10 @@ func (s *search) addHit(at key) (full bool) {
 	s.chargeCandidate()
 	if len(s.resp.Hits) < int(s.req.Inline) && s.describer.room > 0 {
 		hit.File = s.describer.describe(nil, s.req.Detail)
+		// A line with its context can be many times a process's room, and a page hears from every process. It fetches such a file if it shows it.
+		if !s.unranked && -s.describer.room > int(s.req.InlineBytes) {
+			hit.File = nil
+		}
 	}
 	if s.err != nil {
 		return false
