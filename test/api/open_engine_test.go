@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // loneWorld has a cluster of its own, with one shard.

@@ -43,6 +43,8 @@ type Shape struct {
 	// Flags are added to each process of a role, and Env to all.
 	Flags map[string][]string
 	Env   []string
+	// Binary, if set, is run in place of the working tree's.
+	Binary string
 	// StoreFlags name another object store than the fleet's own.
 	StoreFlags []string
 	// Secret is the cluster's secret. The default is a random one.
@@ -97,7 +99,7 @@ func (f *Fleet) path(name string) string { return filepath.Join(f.dir, name) }
 
 // Add makes a member, which the caller starts.
 func (f *Fleet) Add(role string) *Member {
-	m := &Member{fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), secondAddress: FreeAddress(f.t)}
+	m := &Member{Binary: f.shape.Binary, fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), secondAddress: FreeAddress(f.t)}
 	m.Role, m.Name = role, fmt.Sprint(role, len(f.Members(role))+1)
 	if f.shape.Zones > 0 {
 		m.Zone = fmt.Sprint("zone", len(f.Members(role))%f.shape.Zones+1)

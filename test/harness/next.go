@@ -29,8 +29,8 @@ func NextBinary(t testing.TB) string {
 	return path
 }
 
-// nextChange replaces the one group in a file's first match of a pattern.
-type nextChange struct {
+// sourceChange replaces the one group in a file's first match of a pattern.
+type sourceChange struct {
 	file, pattern string
 	replace       func(string) string
 }
@@ -40,7 +40,7 @@ func raise(number string) string {
 	return strconv.Itoa(n + 1)
 }
 
-var nextChanges = []nextChange{
+var nextChanges = []sourceChange{
 	{"internal/base/release/format.go", `\tFormat = (\d+)`, raise},
 	{"internal/base/release/format.go", `\tOldestFormat = (\d+)`, func(string) string { return "Format - 1" }},
 	{"internal/base/release/format.go", `\tShardFormat = (\d+)`, func(string) string { return "Format" }},
@@ -53,15 +53,15 @@ var nextChanges = []nextChange{
 
 var buildNext = sync.OnceValues(func() (string, error) {
 	return buildAs("test-next", func(root, dir string) ([]string, error) {
-		overlay, err := writeNextOverlay(root, dir)
+		overlay, err := writeOverlay(root, dir, nextChanges)
 		return []string{"-overlay", overlay, "-ldflags", "-X github.com/spur-search/spur/internal/base/release.linked=" + NextVersion}, err
 	})
 })
 
-// writeNextOverlay puts the changed sources into dir, and returns the file that lists them for the go command.
-func writeNextOverlay(root, dir string) (string, error) {
+// writeOverlay puts the changed sources into dir, and returns the file that lists them for the go command.
+func writeOverlay(root, dir string, changes []sourceChange) (string, error) {
 	copies := map[string]string{}
-	for i, change := range nextChanges {
+	for i, change := range changes {
 		original := filepath.Join(root, change.file)
 		from, isCopied := copies[original]
 		if !isCopied {
@@ -73,7 +73,7 @@ func writeNextOverlay(root, dir string) (string, error) {
 		}
 		at := regexp.MustCompile(change.pattern).FindSubmatchIndex(source)
 		if at == nil {
-			return "", fmt.Errorf("%s no longer matches %s, so the next release can't be made from it", change.file, change.pattern)
+			return "", fmt.Errorf("%s no longer matches %s, so it can't be changed", change.file, change.pattern)
 		}
 		changed := string(source[:at[2]]) + change.replace(string(source[at[2]:at[3]])) + string(source[at[3]:])
 		copies[original] = filepath.Join(dir, fmt.Sprint(i, ".txt"))

@@ -26,6 +26,8 @@ type Config struct {
 	Pause time.Duration
 	// SnapshotAge is how long the cluster promises to keep a snapshot.
 	SnapshotAge time.Duration
+	// AllAreHuge says that the cluster defers every refiling, so a new reader may wait although no push is pending.
+	AllAreHuge bool
 	// Proxied says that something before the gateways, such as a load balancer, ends the clients'
 	// connections. A client then can't know what a gateway has seen, so it abandons no write.
 	Proxied bool
@@ -86,7 +88,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	now := time.Now()
 	l := &Load{config: config, live: map[int]string{}, header: header{
 		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
-		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData,
+		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData, AllAreHuge: config.AllAreHuge,
 		OwnLines: !config.BeforeFormat6,
 	}}
 	for i := range userCount {

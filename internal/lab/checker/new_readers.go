@@ -59,6 +59,9 @@ func (h *history) mayBeHeldBack(user string, c *commit, w window) bool {
 	for _, push := range c.successors(w.End) {
 		pushed = min(pushed, push.sent)
 	}
+	if h.AllAreHuge {
+		pushed = 0
+	}
 	if pushed == never {
 		return false
 	}

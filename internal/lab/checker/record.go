@@ -49,6 +49,7 @@ type header struct {
 	Started     time.Time     `json:"started"`
 	Gateways    []string      `json:"gateways"`
 	SnapshotAge time.Duration `json:"snapshot_age"`
+	AllAreHuge  bool          `json:"all_are_huge,omitempty"`
 	MayLoseData bool          `json:"may_lose_data,omitempty"`
 	// OwnLines says that no location may get the lines of a side of an OR that fails there.
 	OwnLines bool `json:"own_lines,omitempty"`
