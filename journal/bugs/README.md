@@ -139,6 +139,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [After a huge repository lost a star, a common word found nothing](a-lost-star-emptied-common-searches.md)
 - [An empty answer blamed files that were rare in its scope](a-wide-empty-answer-blamed-rare-files.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
+- [Each push kept two copies of its repository's readers](each-push-kept-its-readers-twice.md)
 - [Hidden oversized files slowed everyone's searches](hidden-oversized-files-slowed-searches.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)

@@ -6,6 +6,6 @@
 
 **Fix.** From format 6, a change of rank is answered after the refiling. A refiling that something waits for keeps its goal, and another follows for the later changes. Pushes that have waited are published during that one, under the Word that the files have. Each has its own clock. Changes between public and private still start again, so that nothing private is filed as public. Ranking by the view's settings wasn't built: a scan would have to read a risen repository first.
 
-**Test.** `TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered`, `TestLaterChangesHoldUpNeitherANewReaderNorAPush`, `TestEachRefilingHasItsOwnClock`, `TestAChangeThatKeepsTheGoalKeepsTheRehearsal`.
+**Test.** `TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered`, `TestLaterChangesHoldUpNeitherANewReaderNorAPush`, `TestEachRefilingHasItsOwnClock`, `TestAChangeThatKeepsTheGoalKeepsTheRehearsal`. `TestHugeRepositoriesKeepEveryPromiseThroughFaults` runs the checker on a build to which every repository is huge.
 
 **Cost.** A change of a huge repository's stars is answered as late as a grant, or with `pending` after 10 s. A removal is still answered at once, so a repository that turns private keeps its public rank until it is refiled. Unbroken refilings can hold the horizon for 7.5 minutes, and are then all forced.

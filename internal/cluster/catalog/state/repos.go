@@ -28,7 +28,7 @@ func OwnerOf(repo string) string {
 	return owner
 }
 
-// Repo returns a repository as it was at an epoch, or nil if it didn't exist.
+// Repo returns a repository as it was at an epoch, or nil if it didn't exist. A row that has been replaced since lacks its readers.
 func (v *View) Repo(id uint32, epoch uint64) *wire.Repo {
 	return v.decodeRepo(v.at(repoKey(id), epoch))
 }
@@ -49,19 +49,22 @@ func (v *View) briefRepo(id uint32, epoch uint64) *wire.Repo {
 
 var readersField = new(wire.Repo).ProtoReflect().Descriptor().Fields().ByName("readers").Number()
 
-func (v *View) decodeBrief(value []byte) *wire.Repo {
+func (v *View) decodeBrief(value []byte) *wire.Repo { return v.decodeRepo(withoutReaders(value)) }
+
+// withoutReaders takes an encoded Repo.
+func withoutReaders(value []byte) []byte {
 	brief := make([]byte, 0, min(len(value), 512))
 	for rest := value; len(rest) > 0; {
 		number, _, length := protowire.ConsumeField(rest)
 		if length < 0 {
-			return v.decodeRepo(value) // It reports the damage.
+			return value // Decoding it reports the damage.
 		}
 		if number != readersField {
 			brief = append(brief, rest[:length]...)
 		}
 		rest = rest[length:]
 	}
-	return v.decodeRepo(brief)
+	return brief
 }
 
 func (v *View) repoID(name string) uint32        { return readID(v.at(v.keyOfName(name), now)) }

@@ -229,6 +229,9 @@ func (t *txn) setVersion(k key, value []byte) {
 
 // keepPast records a versioned row's value before this epoch, until no snapshot can ask for it.
 func (t *txn) keepPast(k key, value []byte) {
+	if k[0] == tableRepo && t.HasFormat(6) {
+		value = withoutReaders(value) // Each push would keep two copies. Past rights go by the Word.
+	}
 	past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
 	t.set(past, value)
 	t.later(t.historyChores(k), choreDelete, past)
