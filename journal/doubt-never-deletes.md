@@ -9,6 +9,9 @@
 | Delete refs when a `PATCH` changes the source | An older client sends that when its machine is renamed. A refusal neither leaks nor deletes |
 | A new code for full shards | `too_large` is promised there, so it gains `Retry-After` |
 | Ask the remote which commits it has | A push would need the network and a login |
-| Tell bare repositories by their birth too | A host that moves to a new disk would have every mirror refused |
+| Tell bare repositories by their birth too | A host that moves to a new disk would have every mirror refused. [It was later done](bugs/copies-of-a-fork-were-published.md), sparing those that arrive unchanged |
+| Keep refs through a move in one write | It needs a new field in the log. The files go first, and then the source with its refs. A failure in between leaves the same project's newer files under the old source, and the next push ends the move |
 
 **What failed.** Asking for the reflog everywhere refused a work tree with no remote once its reflog had expired. One that has never fetched or been cloned now needs none. No cost was measured.
+
+**The check.** `TestRandomGitLosesNothingLeaksNothingAndHidesNothing` plays 80 steps of real git for each of 12 seeds, against a model of the server. All 12 failed on the first version of these rules: seven by a wrong name of the default branch, three by a copy of a fork's work, one by a lost tag, and one by a difference that wasn't reported.

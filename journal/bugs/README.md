@@ -8,7 +8,12 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`drop_refs` deleted later refs, or none](drop-refs-deleted-later-refs.md)
 - [Some names didn't rank](names-that-did-not-rank.md)
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)
+- [A default branch kept the wrong name](a-branchs-name-outlived-its-commit.md)
 - [A file got the lines of a failing side, or of its twin](lines-of-a-failing-side-and-of-a-twin.md)
+- [A fresh clone deleted refs that it never had](a-fresh-clone-deleted-refs.md)
+- [After git init, a shared folder kept a deleted secret](git-init-kept-a-deleted-secret.md)
+- [Copies of a fork's work were published](copies-of-a-fork-were-published.md)
+- [Ordinary work was refused as a fork's](own-work-was-refused.md)
 - [The order of results spelt out revoked paths](order-spelt-out-revoked-paths.md)
 - [A busy mirror never updated its refs](a-busy-mirror-left-its-refs.md)
 - [A fork took an absent mirror's URL and its readers](a-fork-took-an-absent-url.md)

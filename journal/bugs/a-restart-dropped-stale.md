@@ -6,8 +6,8 @@
 
 **Cause.** A new follower knew nothing of it.
 
-**Fix.** It recalls those from the server's list.
+**Fix.** It recalls those from the server's list. A clone that came to be ignored between two runs may be another pusher's, so it is stale only while it is behind.
 
-**Test.** `TestALeftOutCloneStaysStaleThroughARestart`.
+**Test.** `TestALeftOutCloneStaysStaleThroughARestart` and `TestACloneThatWasIgnoredBetweenTwoRunsIsStaleWhileItIsBehind`.
 
 **Cost.** Not measured.

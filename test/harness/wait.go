@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -91,8 +92,17 @@ func RequireLittleWork(t testing.TB, admin *contract.Client, limit time.Duration
 func FreeAddress(t testing.TB) string {
 	t.Helper()
 	listener := listen(t)
-	defer listener.Close()
-	return listener.Addr().String()
+	address := listener.Addr().String()
+	require.NoError(t, listener.Close())
+	// A process that another test is just starting has a copy of the listener, until it runs its program.
+	Eventually(t, "the end of a listener", func(ctx context.Context) error {
+		conn, _ := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if conn == nil {
+			return nil
+		}
+		return errors.Join(errors.New("it still accepts"), conn.Close())
+	})
+	return address
 }
 
 // listen takes a port on a loopback host of its own. Linux answers on all of 127.0.0.0/8 but dials

@@ -40,11 +40,34 @@ func (r Repo) Moves(ctx context.Context) ([]Move, error) {
 	return moves, err
 }
 
-// IsAmend reports a commit that replaced Before.
-func (m Move) IsAmend() bool { return m.Action == "commit (amend)" }
+// Amend is the Move.Action of a commit that replaced Move.Before.
+const Amend = "commit (amend)"
+
+// IsAmend reports such a move.
+func (m Move) IsAmend() bool { return m.Action == Amend }
+
+// Visits reports a move of HEAD to or from a branch, which is all that is left of that once it is deleted.
+func (m Move) Visits(branch string) bool {
+	from, to, _ := strings.Cut(strings.TrimPrefix(m.Detail, "moving from "), " to ")
+	return m.Action == "checkout" && (from == branch || to == branch)
+}
 
 // HasAuthorship reports whether head adds to base a commit with this Move.Authorship.
 func (r Repo) HasAuthorship(ctx context.Context, head, base, authorship string) bool {
 	listing, err := r.Run(ctx, "rev-list", "--format=%ae %at", head, "^"+base, "--")
 	return err == nil && slices.Contains(strings.Split(listing, "\n"), authorship)
+}
+
+// WithAuthorship returns the commits with this Move.Authorship that the refs, the reflogs or some more commits reach.
+func (r Repo) WithAuthorship(ctx context.Context, authorship string, more []string) (commits []string, _ error) {
+	written := authorship[strings.LastIndex(authorship, " ")+1:] // None was committed before that.
+	listing, err := r.RunWithInput(ctx, linesOf("", more),
+		"rev-list", "--all", "--reflog", "--ignore-missing", "--stdin", "--max-age="+written, "--format=%H %ae %at", "--")
+	for line := range strings.SplitSeq(listing, "\n") {
+		commit, rest, _ := strings.Cut(line, " ")
+		if rest == authorship {
+			commits = append(commits, commit)
+		}
+	}
+	return commits, err
 }

@@ -1,6 +1,7 @@
 package git
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -42,29 +43,56 @@ func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
 	return commits, err
 }
 
-// Tips stands for the history of some commits, and of all the branches that have been fetched from some remotes.
-type Tips struct {
-	Commits, Remotes []string
+// ExpandURL returns a URL as the user's insteadOf settings rewrite it, which is how Remotes gives it.
+func (r Repo) ExpandURL(ctx context.Context, url string) string {
+	expanded, _ := r.Run(ctx, "ls-remote", "--get-url", "--", url) // This reaches no remote.
+	return cmp.Or(expanded, url)
+}
+
+// Tracked returns the branches that have been fetched from remotes, by names such as origin/main.
+func (r Repo) Tracked(ctx context.Context) ([]Ref, error) {
+	listing, err := r.Run(ctx, "for-each-ref", "--format=%(objectname) %(refname:lstrip=2)", "refs/remotes")
+	var refs []Ref
+	for name, commit := range ParseRefs(listing) {
+		refs = append(refs, Ref{Name: name, Commit: commit})
+	}
+	return refs, err
 }
 
 // Beyond returns the commits in head's history that aren't in that of the tips. It passes over a tip that is gone.
-func (r Repo) Beyond(ctx context.Context, head string, tips Tips) ([]string, error) {
-	args := []string{"rev-list", head, "--ignore-missing", "--stdin", "--not"}
-	for _, remote := range tips.Remotes {
-		args = append(args, "--remotes="+remote)
-	}
-	var excluded strings.Builder
-	for _, commit := range tips.Commits {
-		if IsID(commit) {
-			excluded.WriteString("^" + commit + "\n")
-		}
-	}
-	commits, err := r.RunWithInput(ctx, excluded.String(), append(args, "--")...)
-	return strings.Fields(commits), err
+func (r Repo) Beyond(ctx context.Context, head string, tips []string) ([]string, error) {
+	found, err := r.RunWithInput(ctx, linesOf("^", tips), "rev-list", head, "--ignore-missing", "--stdin", "--")
+	return strings.Fields(found), err
 }
 
-// IsNarrow reports a clone that was made to lack part of its remote: old commits, or other branches.
-func (r Repo) IsNarrow(ctx context.Context) bool {
-	refspecs, err := r.Run(ctx, "config", "--get-regexp", `^remote\..*\.fetch$`) // It fails if there are none.
-	return (err == nil && !strings.Contains(refspecs, "*")) || r.IsShallow(ctx)
+// AllBeyond is Beyond for some commits, and for all refs but the stash, whose commits no reflog accounts for.
+func (r Repo) AllBeyond(ctx context.Context, commits, tips []string) ([]string, error) {
+	found, err := r.RunWithInput(ctx, linesOf("", commits)+linesOf("^", tips), "rev-list", "--exclude=refs/stash", "--all", "--ignore-missing", "--stdin", "--")
+	return strings.Fields(found), err
 }
+
+// linesOf is input for rev-list. It leaves out what is no id.
+func linesOf(prefix string, commits []string) string {
+	var lines strings.Builder
+	for _, commit := range commits {
+		if IsID(commit) {
+			lines.WriteString(prefix + commit + "\n")
+		}
+	}
+	return lines.String()
+}
+
+// Gaps says which of its remote's refs a clone may have been made to lack.
+type Gaps struct{ Branches, Tags bool }
+
+// Gaps reads the clone's settings. A shallow one may lack anything.
+func (r Repo) Gaps(ctx context.Context) Gaps {
+	if r.IsShallow(ctx) {
+		return Gaps{Branches: true, Tags: true}
+	}
+	settings, _ := r.Run(ctx, "config", "--get-regexp", `^remote\..*\.(fetch|tagopt)$`) // It fails if there are none.
+	return Gaps{Branches: strings.Contains(settings, ".fetch ") && !strings.Contains(settings, "*"), Tags: strings.Contains(settings, "remote.origin.tagopt --no-tags")}
+}
+
+// IsNarrow reports a clone that was made to lack part of its remote.
+func (r Repo) IsNarrow(ctx context.Context) bool { return r.Gaps(ctx) != Gaps{} }

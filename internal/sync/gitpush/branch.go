@@ -1,10 +1,10 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -38,22 +38,32 @@ const detached = "HEAD"
 // nameOfBranch returns what the server should call the default branch at a commit. A name belongs to its commit.
 func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string) string {
 	name, isBranch := strings.CutPrefix(p.defaultBranch, api.BranchPrefix)
-	switch {
-	case isBranch && api.CheckRef(p.defaultBranch) == nil:
+	if isBranch && api.CheckRef(p.defaultBranch) == nil {
 		return name
-	case repo.Branch == "", commit == repo.AcknowledgedCommit, p.source.hasBranchAt(ctx, repo.Branch, commit):
+	}
+	if repo.Branch == "" {
+		return ""
+	}
+	// CI checks out a branch's commit, and not the branch.
+	if commit == cmp.Or(p.source.tipOf(ctx, repo.Branch), repo.AcknowledgedCommit) {
 		return repo.Branch
 	}
 	return detached
 }
 
-// hasBranchAt allows for CI, which checks out a branch's commit and not the branch.
-func (s *Source) hasBranchAt(ctx context.Context, name, commit string) bool {
+// tipOf returns the commit of a folder's branch, or else that of origin's, or else "".
+func (s *Source) tipOf(ctx context.Context, name string) string {
 	clone, isFolder := s.folderClone()
-	return isFolder && slices.ContainsFunc([]string{api.BranchPrefix, "refs/remotes/origin/"}, func(prefix string) bool {
+	if !isFolder {
+		return ""
+	}
+	for _, prefix := range []string{api.BranchPrefix, "refs/remotes/origin/"} {
 		tip, err := clone.Run(ctx, "show-ref", "--verify", "--hash", prefix+name)
-		return err == nil && tip == commit
-	})
+		if err == nil {
+			return tip
+		}
+	}
+	return ""
 }
 
 func noteOfBranch(ref string) string {

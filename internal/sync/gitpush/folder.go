@@ -198,7 +198,7 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 				return fs.SkipDir
 			}
 			return rules.enter(ctx, root)
-		case d.Name() == ".git":
+		case d.Name() == ".git" && relative != ".git": // For the folder itself, see head.
 			return fmt.Errorf("%s: %w", filepath.Dir(path), errChanged) // It has become a repository since it was entered.
 		case d.IsDir() && isApart(path):
 			return cmp.Or(f.omitted.add(rules, path), fs.SkipDir)

@@ -104,6 +104,8 @@ type followed struct {
 	retry   time.Time
 	// isLeftOut says that looks have passed it over since its last push, which has been logged. It is pushed as soon as it is back.
 	isLeftOut bool
+	// mayBeOthers says that it was left out from the start, so another pusher may keep it fresh. It is stale only while it is behind.
+	mayBeOthers bool
 	// omissions are those of its last push, which have been logged.
 	omissions  []string
 	withdrawal withdrawal
@@ -117,22 +119,27 @@ func (f *follower) start(ctx context.Context) error {
 		return err
 	}
 	_ = found.findUnreached(ctx, f.Client) // If the server is away, the pushes say so.
-	f.recallLeftOut(found)
+	f.recallLeftOut(ctx, found)
 	f.first(ctx, found)
 	return nil
 }
 
-// recallLeftOut goes on calling stale what an earlier run did, and adds the clones that have lost their .git since.
-func (f *follower) recallLeftOut(found Found) {
+// recallLeftOut goes on calling stale what an earlier run did, and adds the clones that have lost their .git or come to be ignored since.
+func (f *follower) recallLeftOut(ctx context.Context, found Found) {
 	for _, u := range found.Unreached {
 		hasLostGit := u.Repo.Sync == "" && LastCommit(&u.Repo) != "" && !isRepo(u.Path)
 		source, err := Open(u.Path)
-		if err == nil && (u.Repo.Sync == followerSync || hasLostGit) {
-			source.Name = u.Repo.Name
-			f.known[source.Path] = &followed{source: source, pushed: u.Repo.AcknowledgedCommit}
+		if err != nil {
+			continue
+		}
+		source.Name = u.Repo.Name
+		state := &followed{source: source, pushed: u.Repo.AcknowledgedCommit}
+		state.mayBeOthers = u.Repo.Sync == "" && source.IsGit()
+		if u.Repo.Sync == followerSync || hasLostGit || state.mayBeOthers {
+			f.known[source.Path] = state
 		}
 	}
-	f.noteMissed(found.places())
+	f.noteMissed(ctx, found.places())
 }
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
@@ -250,7 +257,7 @@ func (f *follower) compare(ctx context.Context) {
 // changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
 	found, _ := discover(ctx, readable(f.Paths), f.nested) // A path that can't be read now may be back for the next pass.
-	f.noteMissed(found.places())
+	f.noteMissed(ctx, found.places())
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
@@ -265,9 +272,13 @@ func (f *follower) changed(ctx context.Context) []*Source {
 }
 
 // noteMissed speaks once of each source that a look no longer finds, unless it was deleted from its folder.
-func (f *follower) noteMissed(reached map[string]bool) {
+func (f *follower) noteMissed(ctx context.Context, reached map[string]bool) {
 	for path, state := range f.known {
 		if reached[state.source.Origin.Place] {
+			continue
+		}
+		if state.mayBeOthers && state.isAtHead(ctx) {
+			state.isLeftOut, state.stoppedAt = false, time.Time{}
 			continue
 		}
 		if err := f.whyUnreadable(path); err != nil && state.pushed != "" {
@@ -307,6 +318,11 @@ func (f *follower) whyUnreadable(dir string) error {
 	return nil
 }
 
+func (s *followed) isAtHead(ctx context.Context) bool {
+	commit, err := s.source.tree.head(ctx)
+	return err == nil && Result{Commit: s.pushed}.IsOf(commit)
+}
+
 func (s *followed) due(ctx context.Context, selection Selection) bool {
 	if time.Now().Before(s.retry) {
 		return false
@@ -314,9 +330,9 @@ func (s *followed) due(ctx context.Context, selection Selection) bool {
 	if s.isNeedless {
 		return s.source.tree.(*folder).hasVisibleFiles(ctx)
 	}
-	commit, err := s.source.tree.head(ctx)
+	commit, branch, err := s.source.head(ctx)
 	isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
-	if err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed || s.comparesRefs {
+	if err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed || branch.Ref != s.source.lastBranch || s.comparesRefs {
 		return true
 	}
 	if commit == "" {

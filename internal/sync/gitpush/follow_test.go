@@ -332,3 +332,28 @@ func TestRefsAreFollowed(t *testing.T) {
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r:refs/tags/v2"))
 	require.Empty(t, f.changed(t.Context()))
 }
+
+func TestAFollowerNoticesAnotherBranchAtTheSameCommit(t *testing.T) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(pushtest.Files{"a": "1"})
+	look := startFollower(t, s, repo.Path)
+	repo.Git("branch", "--move", "trunk")
+	look()
+	require.Equal(t, "trunk", s.Repo("o/r").Branch)
+}
+
+func TestACloneThatWasIgnoredBetweenTwoRunsIsStaleWhileItIsBehind(t *testing.T) {
+	s, top := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "me/src"))
+	top.Commit(pushtest.Files{"a": "1"})
+	tool := pushtest.Init(t, top.Join("tool"))
+	tool.Commit(pushtest.Files{"b": "2"})
+	startFollower(t, s, top.Path)
+	top.Write(pushtest.Files{".gitignore": "tool/\n"})
+	look := startFollower(t, s, top.Path)
+	tool.Commit(pushtest.Files{"b": "3"})
+	look()
+	require.Equal(t, whyLeftOut, s.Repo("src/tool").SyncError)
+	pushAs(t, s, "src/tool", tool.Path)
+	look()
+	require.Empty(t, s.Repo("src/tool").Sync)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +29,22 @@ func (r remotes) own() string {
 		return placeOfURL(origin)
 	}
 	return placeOfURL(r[slices.Min(slices.Collect(maps.Keys(r)))])
+}
+
+func (r remotes) isOwn(remote string) bool { return placeOfURL(remote) == r.own() }
+
+func (r remotes) has(remote string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r)), func(known string) bool { return placeOfURL(known) == placeOfURL(remote) })
+}
+
+// of returns the URL of the remote that a name such as origin/main belongs to, or "". A remote's own name may hold a slash.
+func (r remotes) of(branch string) string {
+	for name := path.Dir(branch); name != "."; name = path.Dir(name) {
+		if remote, exists := r[name]; exists {
+			return remote
+		}
+	}
+	return ""
 }
 
 // note is never "", which stands for a repository that has no note yet.
@@ -65,10 +82,10 @@ func (s *Source) remoteNote(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	urls, err := clone.Remotes(ctx)
-	if err != nil || len(urls) > 0 || !s.isWorkTree() {
+	if err != nil || len(urls) > 0 {
 		return remotes(urls).note(), err
 	}
-	// To have no remote is no sign of a project. Such a work tree is only itself, and no copy passes for it.
+	// To have no remote is no sign of a project. Such a repository is only itself, and no copy passes for it.
 	return noteOfClone(ctx, clone), nil
 }
 
@@ -101,7 +118,8 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 	if !keepsFiles || isNamed || !p.source.IsGit() {
 		return p.source.remoteNote(ctx)
 	}
-	if namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "" {
+	// A host's repositories get new folders when it moves to another disk, and are the same if they arrive unchanged.
+	if p.source.isHosted(ctx) || (namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "") {
 		return p.source.remoteNote(ctx)
 	}
 	return noted, nil
@@ -122,10 +140,16 @@ func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
 		return ""
 	case !namesNoProject(noted), noted != "" && hasRemote(ctx, clone):
 		return "is a copy, or has another remote than it had, so it may be a fork"
-	case LastCommit(repo) == "", note == remotes{}.note(), hasStoodAt(ctx, clone, LastCommit(repo)):
+	case LastCommit(repo) == "", s.isHosted(ctx), hasStoodAt(ctx, clone, LastCommit(repo)):
 		return ""
 	}
 	return "isn't known to be the clone that was pushed, so it may be a fork"
+}
+
+// isHosted reports a bare repository with no remote, as a host keeps them.
+func (s *Source) isHosted(ctx context.Context) bool {
+	clone, isFolder := s.folderClone()
+	return isFolder && !s.isWorkTree() && !hasRemote(ctx, clone)
 }
 
 func hasRemote(ctx context.Context, clone git.Repo) bool {

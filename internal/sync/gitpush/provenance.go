@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,16 +15,20 @@ import (
 // A work tree can hold any fork's commits, and the signs of that don't last: branches are pruned, remotes are removed, and
 // FETCH_HEAD is overwritten. So a commit is the project's own only on evidence. Either it came from the clone's own
 // remote, or the reflog shows that it was made here and no other remote has it. A commit that was
-// amended or rebased is as much the project's as its original. Lost evidence makes a push a guess, and never the reverse.
+// amended, rebased or cherry-picked is as much the project's as its original, and one with a file of an unproved commit isn't.
+// Lost evidence makes a push a guess, and never the reverse.
 type provenance struct {
 	clone git.Repo
 	// own has what is indexed, and what has come from the clone's own remote. foreign has what others are known to have.
-	own, foreign git.Tips
+	own, foreign []string
+	urls         remotes
 	moves        []git.Move
 	// isAlone says that it has no remote, and has never fetched or been cloned, so all was made here. Git never removes FETCH_HEAD.
 	isAlone bool
 	// verdicts saves judging a commit twice, and ends circles among originals.
 	verdicts map[string]bool
+	// unproved has the commits that neither came from its own remote nor were made here. It is nil until it is needed.
+	unproved []string
 }
 
 // whyForeign says why a commit adds to the indexed one what isn't proved to be the project's. It returns "" if all is.
@@ -44,72 +49,115 @@ func (s *Source) whyForeign(ctx context.Context, commit, indexed string) string 
 }
 
 func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*provenance, error) {
-	p := &provenance{clone: clone, own: git.Tips{Commits: []string{indexed}}, verdicts: map[string]bool{}}
-	urls, err := clone.Remotes(ctx)
-	if err != nil {
+	urls, urlsErr := clone.Remotes(ctx)
+	fetched, fetchedErr := clone.LastFetched(ctx)
+	tracked, trackedErr := clone.Tracked(ctx)
+	moves, movesErr := clone.Moves(ctx)
+	if err := errors.Join(urlsErr, fetchedErr, trackedErr, movesErr); err != nil {
 		return nil, err
 	}
-	fetched, err := clone.LastFetched(ctx)
-	if err != nil {
-		return nil, err
-	}
-	p.moves, err = clone.Moves(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tipsOf := func(remote string) *git.Tips {
-		if placeOfURL(remote) == remotes(urls).own() {
-			return &p.own
-		}
-		return &p.foreign
-	}
-	for name, remote := range urls {
-		tips := tipsOf(remote)
-		tips.Remotes = append(tips.Remotes, name)
-	}
-	for remote, commits := range fetched {
-		if remote != "." { // That is the repository itself.
-			tips := tipsOf(remote)
-			tips.Commits = append(tips.Commits, commits...)
+	p := &provenance{clone: clone, urls: urls, own: []string{indexed}, moves: moves, verdicts: map[string]bool{}}
+	doubtful := p.noteLastFetch(fetched)
+	isOthersClone := p.noteMoves(ctx) && fetched == nil
+	for _, ref := range tracked {
+		remote := p.urls.of(ref.Name)
+		// origin's branches are those of the URL that it had when they came, which may have been a fork's.
+		isDoubtful := (isOthersClone || slices.Contains(doubtful, ref.Commit)) && !p.wasPushed(ref)
+		switch {
+		case remote == "":
+		case p.urls.isOwn(remote) && !isDoubtful:
+			p.own = append(p.own, ref.Commit)
+		default:
+			p.foreign = append(p.foreign, ref.Commit)
 		}
 	}
-	isAsCloned := len(p.moves) > 0 && fetched == nil && len(urls) == 1
-	for _, move := range p.moves {
-		remote := remoteOf(move, urls)
-		if remote != "" {
-			tips := tipsOf(remote)
-			tips.Commits = append(tips.Commits, move.Commit)
-		}
-		isAsCloned = isAsCloned && move.Action == "clone" && tipsOf(remote) == &p.own
-	}
-	p.isAlone = len(urls) == 0 && fetched == nil && len(p.foreign.Commits) == 0
-	if isAsCloned {
+	p.isAlone = len(urls) == 0 && fetched == nil && len(p.foreign) == 0
+	isAsCloned := len(moves) > 0 && !slices.ContainsFunc(moves, func(move git.Move) bool { return move.Action != "clone" })
+	if isAsCloned && fetched == nil && len(urls) == 1 && !isOthersClone {
 		// Its tags came with it, also those that no branch reaches.
 		tags, err := clone.Run(ctx, "rev-parse", "--tags")
-		p.own.Commits = append(p.own.Commits, strings.Fields(tags)...)
+		p.own = append(p.own, strings.Fields(tags)...)
 		return p, err
 	}
-	return p, nil
+	return p, p.spellOutRewrites(ctx)
+}
+
+// noteLastFetch takes in FETCH_HEAD. It returns the commits that came from a URL which no remote has now.
+func (p *provenance) noteLastFetch(fetched map[string][]string) (unclaimed []string) {
+	for remote, commits := range fetched {
+		switch {
+		case remote == ".": // That is the repository itself.
+		case p.urls.isOwn(remote):
+			p.own = append(p.own, commits...)
+		case p.urls.has(remote):
+			p.foreign = append(p.foreign, commits...)
+		default:
+			p.foreign, unclaimed = append(p.foreign, commits...), append(unclaimed, commits...)
+		}
+	}
+	return unclaimed
+}
+
+// noteMoves takes in what the reflogs show remotes to have had, and reports whether it was cloned from another than its own.
+// An earlier fetch from origin proves nothing, since the entry doesn't say which URL that had.
+func (p *provenance) noteMoves(ctx context.Context) (isOthersClone bool) {
+	for _, move := range p.moves {
+		isClone := move.Action == "clone"
+		remote := p.remoteOf(ctx, move)
+		switch {
+		case remote == "":
+		case !p.urls.isOwn(remote):
+			p.foreign = append(p.foreign, move.Commit)
+			isOthersClone = isOthersClone || isClone
+		case isClone:
+			p.own = append(p.own, move.Commit)
+		}
+	}
+	return isOthersClone
+}
+
+func (p *provenance) wasPushed(tracked git.Ref) bool {
+	return slices.ContainsFunc(p.moves, func(move git.Move) bool {
+		return move.Ref == tracked.Name && move.Commit == tracked.Commit && move.Action == "update by push"
+	})
+}
+
+// spellOutRewrites adds an amend for each commit that `git filter-branch` has made, where it logs only the last.
+func (p *provenance) spellOutRewrites(ctx context.Context) error {
+	for _, move := range p.moves {
+		if move.Action != "filter-branch" {
+			continue
+		}
+		made, err := p.clone.Beyond(ctx, move.Commit, append([]string{move.Before}, p.own...))
+		if err != nil {
+			return err
+		}
+		for _, commit := range made {
+			p.moves = append(p.moves, git.Move{Before: move.Before, Commit: commit, Action: git.Amend})
+		}
+	}
+	return nil
 }
 
 // remoteOf returns the URL of the remote that a move shows to have had its commit, or "".
-func remoteOf(move git.Move, urls remotes) string {
+func (p *provenance) remoteOf(ctx context.Context, move git.Move) string {
 	if move.Action == "clone" {
-		return strings.TrimPrefix(move.Detail, "from ")
+		return p.clone.ExpandURL(ctx, strings.TrimPrefix(move.Detail, "from "))
 	}
-	name, _, _ := strings.Cut(move.Ref, "/")
 	// A fetch from a URL can write any ref, and says so in its action.
 	isByName := !strings.ContainsAny(move.Action, "/:")
-	if name == move.Ref || !isByName || !reachesRemote.MatchString(move.Action) {
+	if !isByName || !reachesRemote.MatchString(move.Action) {
 		return ""
 	}
-	return urls[name]
+	return p.urls.of(move.Ref)
 }
 
-// What reflogs call the commands that move a remote's branch, that make a commit, and that copy one in a rebase.
+// What reflogs call the commands that move a remote's branch, that make a commit, and that copy one, alone or in a rebase.
 var (
 	reachesRemote = regexp.MustCompile(`^(fetch|pull|update by push)\b`)
-	makesCommit   = regexp.MustCompile(`^(commit( \((initial|merge|cherry-pick)\))?|cherry-pick|revert|am)$`)
+	makesCommit   = regexp.MustCompile(`^(commit( \((initial|merge)\))?|revert|am)$`)
+	picksCommit   = regexp.MustCompile(`^(cherry-pick|commit \(cherry-pick\))$`)
+	joinsCommits  = regexp.MustCompile(`\((squash|fixup|merge)\)$`)
 	rebasesCommit = regexp.MustCompile(`^(rebase|pull).* \((pick|reword|edit|squash|fixup|continue|merge)\)$`)
 )
 
@@ -122,8 +170,7 @@ func (p *provenance) isOwn(ctx context.Context, head string) bool {
 	if err != nil || len(added) == 0 {
 		return err == nil
 	}
-	anyRemote := git.Tips{Commits: slices.Concat(p.own.Commits, p.foreign.Commits), Remotes: slices.Concat(p.own.Remotes, p.foreign.Remotes)}
-	onlyHere, err := p.clone.Beyond(ctx, head, anyRemote)
+	onlyHere, err := p.clone.Beyond(ctx, head, slices.Concat(p.own, p.foreign))
 	if err != nil || len(onlyHere) < len(added) {
 		return false
 	}
@@ -135,7 +182,8 @@ func (p *provenance) isMadeHere(ctx context.Context, commit string) bool {
 		return verdict
 	}
 	p.verdicts[commit] = false
-	p.verdicts[commit] = slices.ContainsFunc(p.moves, func(move git.Move) bool { return move.Commit == commit && p.makesOwn(ctx, move) })
+	isMade := slices.ContainsFunc(p.moves, func(move git.Move) bool { return move.Commit == commit && p.makesOwn(ctx, move) })
+	p.verdicts[commit] = isMade && !p.takesUnprovedFile(ctx, commit)
 	return p.verdicts[commit]
 }
 
@@ -144,13 +192,37 @@ func (p *provenance) makesOwn(ctx context.Context, move git.Move) bool {
 	switch {
 	case move.IsAmend():
 		return p.isOwn(ctx, move.Before)
-	case isRebased(move):
-		return p.hasOwnOriginals(ctx, move)
+	case isRebased(move), isWritten(move) && p.isInRebase(move):
+		return p.hasOwnOriginals(ctx, move) || (!joinsCommits.MatchString(move.Action) && p.isPickedFromOwn(ctx, move))
+	case isPicked(move):
+		return p.isPickedFromOwn(ctx, move)
 	}
-	return (makesCommit.MatchString(move.Action) && move.Detail != "fast-forward") || strings.HasPrefix(move.Detail, "Merge made by")
+	return isWritten(move)
+}
+
+func isWritten(move git.Move) bool {
+	return makesCommit.MatchString(move.Action) || strings.HasPrefix(move.Detail, "Merge made by")
+}
+
+func isPicked(move git.Move) bool {
+	return picksCommit.MatchString(move.Action) && move.Detail != "fast-forward"
 }
 
 func isRebased(move git.Move) bool { return rebasesCommit.MatchString(move.Action) }
+
+// isInRebase reports a move that came while a rebase had stopped. A commit there may conclude a conflict.
+func (p *provenance) isInRebase(move git.Move) bool {
+	for _, earlier := range p.moves[slices.Index(p.moves, move):] {
+		switch {
+		case earlier.Ref != move.Ref:
+		case strings.HasSuffix(earlier.Action, "(start)"):
+			return true
+		case strings.HasSuffix(earlier.Action, "(finish)"), strings.HasSuffix(earlier.Action, "(abort)"), earlier.Action == "checkout":
+			return false
+		}
+	}
+	return false
+}
 
 // hasOwnOriginals judges the branch that was being rebased. Where that is named, its own reflog has its
 // old tip. Until the rebase has finished, and with a detached HEAD, it is what was checked out at the start.

@@ -3,6 +3,7 @@ package gitpush
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -40,7 +41,8 @@ func (p *pusher) decideRefs(ctx context.Context, repo *api.Repo, commit string) 
 		p.dropped = refs
 		return nil
 	}
-	return api.Errorf(api.CodeOtherSource, "Push that path once with --keep-refs if it is the same project, or with --drop-refs if it is another.",
+	return api.Errorf(api.CodeOtherSource, "Push that path once with --keep-refs if it is the same project, or with --drop-refs if it is another. "+
+		"For a mirror, remove the refs with 'spur repo delete'.",
 		"%s stays as it is, since nothing shows whether %s still has the project that its branches and tags came from", repo.Name, p.source.Path)
 }
 
@@ -70,16 +72,17 @@ func (p *pusher) kinship(ctx context.Context, repo *api.Repo, commit string, ref
 	switch {
 	case p.options.KeepRefs:
 		return sameProject, nil
-	case p.options.DropRefs, commit == "": // It has lost every branch.
+	case p.options.DropRefs:
 		return otherProject, nil
 	}
 	indexed := []string{LastCommit(repo)}
+	var names []string
 	for _, ref := range refs {
-		indexed = append(indexed, ref.AcknowledgedCommit)
+		indexed, names = append(indexed, ref.AcknowledgedCommit), append(names, ref.Ref)
 	}
 	indexed = slices.DeleteFunc(indexed, func(commit string) bool { return !git.IsID(commit) })
 	if clone, isFolder := p.source.folderClone(); isFolder {
-		return p.kinshipOfClone(ctx, clone, repo, commit, indexed)
+		return p.kinshipOfClone(ctx, clone, repo, commit, indexed, names)
 	}
 	switch {
 	case p.displaces(ctx, repo), !p.source.IsGit() && LastCommit(repo) != "":
@@ -88,14 +91,17 @@ func (p *pusher) kinship(ctx context.Context, repo *api.Repo, commit string, ref
 		return sameProject, nil
 	}
 	continues, err := p.options.ContinuesAny(indexed)
-	if continues {
-		return sameProject, err
+	switch {
+	case !continues:
+		return otherProject, err
+	case commit == "":
+		return unknownProject, err // It has lost every branch, but not its tags.
 	}
-	return otherProject, err
+	return sameProject, err
 }
 
-// kinshipOfClone weighs two signs: whether the clone has the remote that the server has noted, and what it has of the indexed commits.
-func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.Repo, commit string, indexed []string) (kinship, error) {
+// kinshipOfClone weighs two signs: whether the clone has the remote that the server has noted, and what it has of the indexed commits and refs.
+func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.Repo, commit string, indexed, names []string) (kinship, error) {
 	held, err := heldAmong(ctx, clone, indexed)
 	if err != nil {
 		return unknownProject, err
@@ -106,6 +112,10 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 	switch {
 	case !isNoted && p.displaces(ctx, repo):
 		return otherProject, nil
+	case commit == "" && (mayHaveAny(ctx, clone, names) || hasRemote(ctx, clone)):
+		return unknownProject, nil // It has lost its branches only, or is still being cloned.
+	case commit == "":
+		return otherProject, nil
 	case isRelated && (isNoted || noted == p.remoteNote || len(held) == len(indexed)):
 		return sameProject, nil
 	case isRelated:
@@ -114,6 +124,8 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 		return sameProject, nil // It is on an orphan branch.
 	case len(held) > 0:
 		return unknownProject, nil // It has fetched two projects.
+	case !clone.IsNarrow(ctx) && isNoted && mayHaveAny(ctx, clone, names):
+		return unknownProject, nil // All that is indexed has been rewritten, maybe to remove a secret.
 	case !clone.IsNarrow(ctx):
 		return otherProject, nil // It is whole, and has nothing of what is indexed.
 	case isNoted:
@@ -135,4 +147,11 @@ func heldAmong(ctx context.Context, clone git.Repo, commits []string) (held []st
 		}
 	}
 	return held, err
+}
+
+// mayHaveAny reports whether a clone has one of the refs, as its own or as a branch of origin, or can't tell.
+func mayHaveAny(ctx context.Context, clone git.Repo, names []string) bool {
+	listing, err := clone.Run(ctx, "for-each-ref", "--format=%(refname)")
+	own := git.Words(strings.ReplaceAll(listing, "refs/remotes/origin/", api.BranchPrefix))
+	return err != nil || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(own, name) })
 }

@@ -19,7 +19,7 @@ type RefFacts struct {
 	AtSource []git.Ref
 	// Default is the whole name of the source's default branch, or "" if that isn't known.
 	Default string
-	// Unseen are those of the server's refs that the source can't be shown to have had, and so to have lost.
+	// Unseen are those of the server's refs that the source lacks, but can't be shown to have had, and so to have lost.
 	Unseen []string
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
@@ -47,6 +47,8 @@ type LeftOutRef struct {
 	// IsStale says that the index keeps an older commit of it.
 	IsStale bool `json:"stale,omitzero"`
 }
+
+const whyUnseen = "this clone never had them, so they stay as they are"
 
 var (
 	whyTooMany = fmt.Sprintf("a repository holds %d branches and tags; narrow the globs to choose others", api.MaxRefs)
@@ -91,8 +93,12 @@ func (f RefFacts) Plan() RefPlan {
 		}
 	}
 	for _, ref := range f.OnServer {
-		if f.speaksOf(ref.Ref) && !isKept[ref.Ref] {
+		switch {
+		case isKept[ref.Ref], !f.Selection.Has(ref.Ref):
+		case f.speaksOf(ref.Ref):
 			plan.Delete = append(plan.Delete, ref.Ref)
+		default:
+			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyUnseen})
 		}
 	}
 	return plan
@@ -100,10 +106,14 @@ func (f RefFacts) Plan() RefPlan {
 
 // speaksOf reports a selected ref that the source has, or is proved to have lost.
 func (f RefFacts) speaksOf(name string) bool {
-	if !f.Selection.Has(name) {
-		return false
-	}
-	return !slices.Contains(f.Unseen, name) || slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return ref.Name == name })
+	return f.Selection.Has(name) && !slices.Contains(f.Unseen, name)
+}
+
+// lacking returns the server's selected refs that the source doesn't have.
+func (f RefFacts) lacking() []api.Ref {
+	return slices.DeleteFunc(slices.Clone(f.OnServer), func(held api.Ref) bool {
+		return !f.Selection.Has(held.Ref) || slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return ref.Name == held.Ref })
+	})
 }
 
 // candidates returns the source's refs in the order in which they get room. The default branch is indexed already.

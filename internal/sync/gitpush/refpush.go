@@ -190,7 +190,7 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 	// So few are mostly new work, which is near the default branch.
 	const few = 4
 	clone, isFolder := r.Source.folderClone()
-	if !isFolder || r.Source.isNamed() || len(updates) <= few {
+	if !isFolder || r.Source.TakeOver || r.Source.ownsAllRefs() || len(updates) <= few {
 		return nil
 	}
 	var commits []string
@@ -203,8 +203,11 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 
 func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 	clone, isFolder := r.Source.folderClone()
-	if !isFolder || r.Source.isNamed() {
+	if !isFolder || r.Source.TakeOver {
 		return false
+	}
+	if r.Source.ownsAllRefs() {
+		return r.whyOtherClone(ctx) != ""
 	}
 	proves := func(indexed string) bool {
 		isMerged := indexed == r.Default.Commit && slices.Contains(r.merged, update.Commit)
@@ -224,7 +227,7 @@ func (r RefPush) refuseFork(ctx context.Context) error {
 	if r.Default.Origin.Place == "" {
 		return p.errNotAdopted(&api.Repo{Name: r.Default.Repo})
 	}
-	if r.Source.isNamed() {
+	if r.Source.TakeOver {
 		return nil
 	}
 	p.doubt = r.whyOtherClone(ctx)

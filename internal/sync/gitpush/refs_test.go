@@ -263,6 +263,9 @@ func TestRefsGoAsOtherCodeComes(t *testing.T) {
 		"it is emptied": func(w *withRefs) {
 			w.Git("switch", "--orphan", "unborn")
 			w.Git("branch", "-D", "main")
+			_, err := w.try()
+			require.True(w.t, api.HasCode(err, api.CodeOtherSource), "it still has the tag: %v", err)
+			w.Git("tag", "--delete", "v1")
 			w.pushes(commits{})
 		},
 		"another project has its path": func(w *withRefs) {

@@ -31,6 +31,8 @@ type Source struct {
 	Branch    *git.Branch
 	tree      tree
 	refMemory RefMemory
+	// lastBranch is the whole name of the branch that its last push found it on, or "".
+	lastBranch string
 }
 
 // Open takes the folder at path as one repository, named after its last two parts.
@@ -95,8 +97,8 @@ func (s *Source) NameAs(name string) { s.Name, s.Aliases, s.TakeOver = name, nil
 // typed is meant now. So it follows a rename, and takes over nothing: the name may since have gone to other code.
 func (s *Source) NameAsHook(name string) { s.Name, s.Aliases, s.isHooks = name, nil, true }
 
-// isNamed reports a source whose repository the user has given.
-func (s *Source) isNamed() bool { return s.TakeOver || s.isHooks }
+// ownsAllRefs reports a bare repository that its hook names. Whatever has been pushed to it belongs there, orphan branches too.
+func (s *Source) ownsAllRefs() bool { return s.isHooks && !s.isWorkTree() }
 
 // IsGit tells a git repository from a plain folder.
 func (s *Source) IsGit() bool {

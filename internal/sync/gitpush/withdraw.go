@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -33,6 +34,8 @@ type withdrawal struct {
 	// outdated are those that the folder lacked, or had with other content, at the last check.
 	outdated map[string]bool
 	checked  time.Time
+	// folder has the files on disk, also if they have since become a work tree.
+	folder *folder
 }
 
 type blobsByPath map[string]string
@@ -43,22 +46,21 @@ func beforeWithdrawals(commit string) string {
 	return given
 }
 
-// withdrawOutdated checks each plain folder whose pushes are refused. What fails is tried again at the next check.
+// withdrawOutdated checks each source whose pushes are refused. What fails is tried again at the next check.
 func (f *follower) withdrawOutdated(ctx context.Context) {
 	for _, state := range f.known {
-		plain, isPlain := state.source.tree.(*folder)
 		isRefused := state.whyStopped == whyRefused && !state.stoppedAt.IsZero()
-		if !isPlain || !isRefused || f.now().Sub(state.withdrawal.checked) < withdrawAfter {
+		if !isRefused || f.now().Sub(state.withdrawal.checked) < withdrawAfter {
 			continue
 		}
-		if err := f.withdrawFrom(ctx, state.source, plain, &state.withdrawal); err != nil && ctx.Err() == nil {
+		if err := f.withdrawFrom(ctx, state.source, &state.withdrawal); err != nil && ctx.Err() == nil {
 			f.Log.Warn("can't take this folder's old text out of the index yet", "path", state.source.Path, "error", err)
 		}
 		state.withdrawal.checked = f.now()
 	}
 }
 
-func (f *follower) withdrawFrom(ctx context.Context, source *Source, plain *folder, w *withdrawal) error {
+func (f *follower) withdrawFrom(ctx context.Context, source *Source, w *withdrawal) error {
 	repo, err := f.Client.Repo(ctx, source.Name)
 	if err != nil || !isOfFolder(repo) || !source.isSourceOf(ctx, f.Client, repo) {
 		return err
@@ -66,7 +68,9 @@ func (f *follower) withdrawFrom(ctx context.Context, source *Source, plain *fold
 	if err := w.catchUp(ctx, f.Client, repo); err != nil {
 		return err
 	}
-	whole, err := plain.head(ctx)
+	w.folder = cmp.Or(w.folder, &folder{root: source.Path})
+	plain := w.folder
+	whole, err := plain.scan(ctx)
 	if err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func (f *follower) withdrawFrom(ctx context.Context, source *Source, plain *fold
 	if err != nil {
 		return err
 	}
-	p := pusher{client: f.Client, source: source}
+	p := pusher{client: f.Client, source: &Source{Identity: source.Identity, Path: source.Path, tree: plain}}
 	_, err = p.send(ctx, api.PushHeader{Repo: source.Name, Base: &repo.AcknowledgedCommit, Origin: &repo.Origin}, next, attributes)
 	if err == nil {
 		f.Log.Info("the index now has just the files that are unchanged", "repo", source.Name, "changes", len(lines))

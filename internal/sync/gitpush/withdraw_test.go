@@ -91,3 +91,12 @@ func TestALeftOutCloneStaysStaleThroughARestart(t *testing.T) {
 	newFollower(t, s, top.Path).look(t.Context())
 	require.Equal(t, whyLeftOut, s.Repo("src/one").SyncError)
 }
+
+func TestOldTextLeavesASharedFolderThatHasBecomeAWorkTree(t *testing.T) {
+	s, site, look := followShared(t)
+	require.NoError(t, os.RemoveAll(site.Join("keys")))
+	pushtest.Init(t, site.Path).Commit(pushtest.Files{"new": "text"})
+	look()
+	look()
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+}

@@ -1,10 +1,12 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -77,7 +79,8 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 		return true, nil
 	}
 	memory := &p.source.refMemory
-	facts := RefFacts{Selection: p.options.Refs, Default: p.defaultBranch, Refused: memory.Refused()}
+	// A detached HEAD may have kept the name of the branch whose commit it is.
+	facts := RefFacts{Selection: p.options.Refs, Default: cmp.Or(p.defaultBranch, api.BranchPrefix+p.branchName), Refused: memory.Refused()}
 	facts.OnServer, err = ListRefs(ctx, p.client, pushed.Repo)
 	if err != nil {
 		return false, err
@@ -86,7 +89,11 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 	if err != nil {
 		return false, fmt.Errorf("its default branch is pushed, and its other refs stay as they are: %w", err)
 	}
-	facts.Unseen = p.source.unseenAmong(ctx, facts.OnServer)
+	clone, _ := p.source.folderClone() // See pushesRefs.
+	facts.Unseen, err = Unseen(ctx, clone, facts)
+	if err != nil {
+		return false, err
+	}
 	plan := facts.Plan()
 	outcome, err := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options, Memory: memory}.Apply(ctx, plan)
 	p.refs = RefOutcome{
@@ -105,16 +112,26 @@ func (s *Source) refs(ctx context.Context, selection Selection) ([]git.Ref, erro
 	return local.repo.Refs(ctx, selection.Has)
 }
 
-// unseenAmong returns RefFacts.Unseen. A shallow or single-branch clone was never given most refs, so it can't have lost them.
-func (s *Source) unseenAmong(ctx context.Context, onServer []api.Ref) (unseen []string) {
-	clone, isFolder := s.folderClone()
-	if !isFolder || len(onServer) == 0 || !clone.IsNarrow(ctx) {
-		return nil
+// Unseen returns RefFacts.Unseen. A clone can have lost only a ref that it once had, or that it would have been given.
+func Unseen(ctx context.Context, clone git.Repo, facts RefFacts) (unseen []string, _ error) {
+	lacking := facts.lacking()
+	if len(lacking) == 0 {
+		return nil, nil
 	}
-	for _, ref := range onServer {
-		if !clone.Holds(ctx, ref.AcknowledgedCommit) {
+	tracked, trackedErr := clone.Tracked(ctx)
+	moves, movesErr := clone.Moves(ctx)
+	gaps := clone.Gaps(ctx)
+	for _, ref := range lacking {
+		branch, isBranch := strings.CutPrefix(ref.Ref, api.BranchPrefix)
+		wasHere := slices.ContainsFunc(moves, func(move git.Move) bool {
+			return move.Visits(branch) || (move.Commit == ref.AcknowledgedCommit && isLocal(move))
+		})
+		isUpstream := slices.ContainsFunc(tracked, func(other git.Ref) bool { return other.Name == "origin/"+branch })
+		// A clone of one branch is given only the tags in that branch's history.
+		isInGap := (gaps.Tags && !isBranch) || (gaps.Branches && (isBranch || !clone.Holds(ctx, ref.AcknowledgedCommit)))
+		if !wasHere && (isUpstream || isInGap) {
 			unseen = append(unseen, ref.Ref)
 		}
 	}
-	return unseen
+	return unseen, errors.Join(trackedErr, movesErr)
 }

@@ -69,6 +69,8 @@ type fetched struct {
 	// refs are the selected ones, unless refsErr says why they aren't known.
 	refs    []git.Ref
 	refsErr error
+	// unseen is gitpush.RefFacts.Unseen.
+	unseen []string
 }
 
 // verdict is the outcome of tryAccess. err is why the host gave none.

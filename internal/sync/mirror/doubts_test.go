@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAForkAtAURLThatWasAbsentGetsNoReaders(t *testing.T) {
@@ -197,4 +199,50 @@ func TestARefThatKeepsAnOlderCommitFailsEveryPass(t *testing.T) {
 	commitOn(repo, "dev", files{"b": "2"})
 	require.Error(t, m.Once())
 	require.Error(t, m.Once())
+}
+
+func TestAListedFolderKeepsItsBranchesUnderReaders(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.home.Write(files{"urls": "file://" + repo.Path})
+	w.pass()
+	w.spur.Share("o/r")
+	tip := commitOn(repo, "dev", files{"a": "2"})
+	w.pass()
+	require.Equal(t, commits{"refs/heads/dev": tip}, w.spur.Refs("o/r"))
+}
+
+func TestAnotherProjectAtAURLGetsNoneOfTheOldRefs(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.config.Refs = gitpush.Selection{}
+	require.NoError(t, os.RemoveAll(repo.Path))
+	w.repo("o/r", files{"a": "other"})
+	w.syncsTo("o/r", files{"a": "other"})
+	require.Empty(t, w.spur.Refs("o/r"))
+}
+
+func TestAMirrorGetsItsBranchesNameWithNoNewCommit(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	repo.Git("switch", "--detach")
+	w.list("o/r")
+	w.pass()
+	require.Empty(t, w.spur.Repo("o/r").Branch, "as an earlier release left it")
+	repo.Git("switch", "main")
+	w.pass()
+	require.Equal(t, "main", w.spur.Repo("o/r").Branch)
+}
+
+func TestAForkThatTakesAURLBetweenTwoPassesGetsNoReaders(t *testing.T) {
+	knownbug.Expect(t, "a fork that takes a mirror's URL between two passes gets its readers")
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.list("o/r")
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("original")))
+	w.home.Git("clone", "original", repo.Path)
+	repo.Commit(files{"a": "secret"})
+	_ = w.once()
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }

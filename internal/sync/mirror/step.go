@@ -260,7 +260,11 @@ func (s *step) fetch(ctx context.Context) fetched {
 	if s.target.path == "" {
 		return s.fetchRemote(ctx)
 	}
-	return s.target.list(ctx, s.selection)
+	found := s.target.list(ctx, s.selection)
+	if found.err == nil && found.refsErr == nil && !s.selection.IsEmpty() {
+		found.unseen, found.refsErr = gitpush.Unseen(ctx, s.local(), gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer, AtSource: found.refs})
+	}
+	return found
 }
 
 func (s *step) fetchRemote(ctx context.Context) fetched {

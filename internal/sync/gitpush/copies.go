@@ -1,0 +1,76 @@
+package gitpush
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// This file has the part of provenance that traces copied work. A reflog doesn't say where a cherry-pick came from,
+// and it shows a squash, or a checkout of another commit's files, as a commit like any other.
+
+// isPickedFromOwn looks for the original among the commits with the same author and time. It changed every file that its copy does.
+func (p *provenance) isPickedFromOwn(ctx context.Context, picked git.Move) bool {
+	originals, err := p.clone.WithAuthorship(ctx, picked.Authorship, p.own)
+	if err != nil {
+		return false
+	}
+	changes, err := p.clone.ChangesOf(ctx, append(originals, picked.Commit), nil)
+	if err != nil || p.findUnproved(ctx) != nil {
+		return false
+	}
+	originals = slices.DeleteFunc(originals, func(other string) bool {
+		return other == picked.Commit || !changes[other].Covers(changes[picked.Commit])
+	})
+	mayBeUnproved := slices.ContainsFunc(originals, func(original string) bool { return slices.Contains(p.unproved, original) })
+	return !mayBeUnproved && slices.ContainsFunc(originals, func(original string) bool { return p.isOwn(ctx, original) })
+}
+
+// takesUnprovedFile reports a commit that gives a file the very content that an unproved commit had given it before.
+func (p *provenance) takesUnprovedFile(ctx context.Context, commit string) bool {
+	if err := p.findUnproved(ctx); err != nil || len(p.unproved) == 0 {
+		return err != nil
+	}
+	changes, err := p.clone.ChangesOf(ctx, []string{commit}, nil)
+	own := changes[commit]
+	if err != nil || len(own.Blobs) == 0 {
+		return err != nil
+	}
+	others, err := p.clone.ChangesOf(ctx, p.unproved, own.Paths())
+	for _, other := range others {
+		if other.Time <= own.Time && other.SharesContent(own) {
+			return true
+		}
+	}
+	return err != nil
+}
+
+func (p *provenance) findUnproved(ctx context.Context) error {
+	if p.unproved != nil {
+		return nil
+	}
+	seen := slices.Clone(p.foreign)
+	for _, move := range p.moves {
+		if move.Ref != "stash" {
+			seen = append(seen, move.Commit)
+		}
+	}
+	commits, err := p.clone.AllBeyond(ctx, seen, p.own)
+	if err != nil {
+		return err
+	}
+	isMade := map[string]bool{}
+	for _, move := range p.moves {
+		if isLocal(move) {
+			isMade[move.Commit] = true // If it is a copy, its original counts in its place.
+		}
+	}
+	p.unproved = slices.DeleteFunc(commits, func(commit string) bool { return isMade[commit] })
+	return nil
+}
+
+// isLocal reports a move that made its commit, from whatever.
+func isLocal(move git.Move) bool {
+	return isWritten(move) || move.IsAmend() || isRebased(move) || isPicked(move)
+}
