@@ -155,7 +155,7 @@ func (p *pattern) preparePath(source *query.Pattern) {
 	p.extensions = extensionsOf(source)
 	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
 		p.weakPath = planner.For(source)
-		p.inPaths = segment.Compile(p.weakPath, false).Rough()
+		p.inPaths = segment.CompileForPaths(p.weakPath, nil)
 	}
 }
 
@@ -177,7 +177,7 @@ func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 		inContent: segment.Compile(plan, false).Refined(refinement),
 		matcher:   sync.OnceValue(func() *match.Matcher { return matchers.Compile(source) }),
 	}
-	p.inPaths = p.inContent.Rough()
+	p.inPaths = segment.CompileForPaths(plan, refinement)
 	if source.Multiline {
 		p.inContent = segment.Compile(plan, true).Refined(refinement)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
 const (
@@ -28,6 +29,7 @@ func CreateLines(ctx context.Context, path disk.Path, small bool) (LineWriter, e
 		return LineWriter{}, err
 	}
 	w.ofLines, w.signer.rows = true, lineRows
+	w.extractor.Sample = grams.OfPaths
 	return LineWriter{w}, nil
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// Query is a plan turned into grams. It suits every segment.
+// Query is a plan turned into grams. It suits every segment of text.
 type Query struct {
 	root      *clause
 	multiline bool
@@ -21,7 +21,7 @@ type Query struct {
 
 // Refined returns a query that also uses a plan from planner.Refine.
 func (q *Query) Refined(plan func() *planner.Plan) *Query {
-	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan()) })}
+	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan(), grams.OfText) })}
 }
 
 // Rough returns a query that may find a few more blocks in a small segment than in another, and is quicker there.
@@ -56,24 +56,33 @@ type clause struct {
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.
 func Compile(plan *planner.Plan, multiline bool) *Query {
-	return &Query{root: compile(plan), multiline: multiline}
+	return &Query{root: compile(plan, grams.OfText), multiline: multiline}
 }
 
-func compile(plan *planner.Plan) *clause {
+// CompileForPaths prepares a plan for what a LineWriter wrote. The query is Rough. refinement may be nil.
+func CompileForPaths(plan *planner.Plan, refinement func() *planner.Plan) *Query {
+	q := &Query{root: compile(plan, grams.OfPaths), rough: true}
+	if refinement != nil {
+		q.refinement = sync.OnceValue(func() *clause { return compile(refinement(), grams.OfPaths) })
+	}
+	return q
+}
+
+func compile(plan *planner.Plan, sample grams.Sample) *clause {
 	if plan.Op == planner.Literal {
-		return compileLiteral(plan)
+		return compileLiteral(plan, sample)
 	}
 	c := &clause{op: plan.Op}
 	for _, kid := range plan.Kids {
-		c.kids = append(c.kids, compile(kid))
+		c.kids = append(c.kids, compile(kid, sample))
 	}
 	return c
 }
 
-func compileLiteral(plan *planner.Plan) *clause {
+func compileLiteral(plan *planner.Plan, sample grams.Sample) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		return requiring(grams.ForLiteral(plan.Literal, sharesInText))
+		return requiring(grams.ForLiteral(plan.Literal, sharesInText, sample))
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}

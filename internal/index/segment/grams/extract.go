@@ -18,6 +18,8 @@ const stride = 1024
 //
 // Whether a slot is new can't be predicted, so its loops count instead of branching.
 type Extractor struct {
+	// Sample is OfText at first.
+	Sample Sample
 	// Between calls, only the trigrams that span lines are seen, so that they are never reported.
 	trigrams [Trigrams]uint8
 	// others has a bit for each slot that is seen and isn't a trigram. A byte for each would crowd the processor's cache.
@@ -46,7 +48,10 @@ var extractors = sync.Pool{New: func() any { return &Extractor{trigrams: *blankT
 func NewExtractor() *Extractor { return extractors.Get().(*Extractor) }
 
 // Release lets another user have the Extractor.
-func (e *Extractor) Release() { extractors.Put(e) }
+func (e *Extractor) Release() {
+	e.Sample = OfText
+	extractors.Put(e)
+}
 
 // Slots returns the grams of a folded text and some more slots, each once and in no order. They are valid until the next call.
 // None of more may be a trigram.
@@ -96,7 +101,7 @@ type position struct {
 // scan fills newTrigrams, and puts the slots of sampled 6-grams in sixes.
 func (e *Extractor) scan(text []byte, at position) (_ position, newTrigrams, sixes uint32) {
 	const four = isFrequent * 0b1111
-	history, run := at.history, at.frequent
+	history, run, sample := at.history, at.frequent, uint32(e.Sample)
 	for _, b := range text {
 		history = history<<6 | uint64(codes[b])
 		trigram := uint32(history % Trigrams)
@@ -107,8 +112,8 @@ func (e *Extractor) scan(text []byte, at position) (_ position, newTrigrams, six
 
 		run = run*2 + state&isFrequent
 		hash := sixgram(history)
-		e.sixes[sixes%stride] = Trigrams + hash
-		sixes += ((^run&four | hash/sixgrams) - 1) >> 31
+		e.sixes[sixes%stride] = sixgramSlot(hash)
+		sixes += ((^run&four | hash&sample) - 1) >> 31
 	}
 	return position{history, run}, newTrigrams, sixes
 }

@@ -6,8 +6,7 @@
 //
 // A slot is a trigram, or the hash of a 6-gram, a whole word or a definition's name, or else serves
 // a refinement of a plan. A 6-gram is indexed only where
-// trigrams say little, which is when all four of its own are frequent, and then
-// only if one bit of its hash is clear, which halves the cost.
+// trigrams say little, which is when all four of its own are frequent. Paths have only half of those.
 //
 // Everything here, frequent.bin included, is part of the segment format.
 package grams
@@ -66,8 +65,21 @@ func hashLast(history uint64, n uint) uint64 {
 	return x * golden
 }
 
-// sixgram hashes a history to a number that is a slot, less Trigrams, for half of all 6-grams.
+// Sample says which of the 6-grams of frequent trigrams are indexed. It is the bits of a hash that must be clear.
+type Sample uint32
+
+// The samples.
+const (
+	// OfText is all of them. With fewer, some name of two common words has none where they meet, and every block with both is a candidate.
+	OfText Sample = 0
+	// OfPaths is half. A path is short, and a false candidate costs little.
+	OfPaths Sample = sixgrams
+)
+
+// sixgram hashes a history to a number whose low bits give its slot.
 func sixgram(history uint64) uint32 { return uint32(hashLast(history, 6) >> (64 - 19)) }
+
+func sixgramSlot(hash uint32) uint32 { return Trigrams + hash%sixgrams }
 
 func spansLines(trigram uint32) bool {
 	return trigram&63 == newline || trigram>>6&63 == newline || trigram>>12 == newline

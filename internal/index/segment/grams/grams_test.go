@@ -24,7 +24,7 @@ func randomText(r *rand.Rand) (text []byte) {
 }
 
 // naiveSlots is the definition that the Extractor's loops must equal.
-func naiveSlots(text []byte) []uint32 {
+func naiveSlots(text []byte, sample Sample) []uint32 {
 	pack := func(gram []byte) (packed uint64) {
 		for _, b := range gram {
 			packed = packed<<6 | uint64(codes[b])
@@ -39,8 +39,8 @@ func naiveSlots(text []byte) []uint32 {
 			for j := i; all && j < i+4; j++ {
 				all = frequent(uint32(pack(line[j : j+3])))
 			}
-			if all && sixgram(pack(line[i:i+6])) < sixgrams {
-				slots[Trigrams+sixgram(pack(line[i:i+6]))] = true
+			if all && (sample == OfText || sixgram(pack(line[i:i+6])) < sixgrams) {
+				slots[Trigrams+sixgram(pack(line[i:i+6]))%sixgrams] = true
 			}
 		}
 	}
@@ -49,25 +49,26 @@ func naiveSlots(text []byte) []uint32 {
 
 func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 	e := NewExtractor()
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		text := randomText(r)
-		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text, nil))), "seed %d", seed)
-		trigrams := slices.DeleteFunc(naiveSlots(text), func(slot uint32) bool { return slot >= Trigrams })
+		e.Sample = []Sample{OfPaths, OfText}[seed/200]
+		require.Equal(t, naiveSlots(text, e.Sample), slices.Sorted(slices.Values(e.Slots(text, nil))), "seed %d", seed)
+		trigrams := slices.DeleteFunc(naiveSlots(text, e.Sample), func(slot uint32) bool { return slot >= Trigrams })
 		require.Equal(t, trigrams, slices.Sorted(slices.Values(Distinct(AppendTrigrams(nil, text)))), "seed %d", seed)
 		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
 		slots := e.AppendTextSlots(nil, text)
 		signatures.Add(5, slots, Rows)
 		set := NewSet(slots)
-		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(set.AppendTo(nil))), "seed %d", seed)
+		require.Equal(t, naiveSlots(text, e.Sample), slices.Sorted(slices.Values(set.AppendTo(nil))), "seed %d", seed)
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
-			lit := ForLiteral(string(piece), evenShares)
+			lit := ForLiteral(string(piece), evenShares, e.Sample)
 			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
 			require.True(t, lit.InFilter(uint64(len(filter)), func(i uint64) byte { return filter[i] }), "seed %d", seed)
-			own := naiveSlots(piece[:min(len(piece), maxLiteral)])
+			own := naiveSlots(piece[:min(len(piece), maxLiteral)], e.Sample)
 			require.Subset(t, own, lit.Slots, "seed %d", seed)
 			require.GreaterOrEqual(t, len(lit.Slots), min(len(own), minSlots), "seed %d", seed)
 			require.False(t, slices.ContainsFunc(own, func(slot uint32) bool { return !set.Has(slot) }), "seed %d", seed)
@@ -81,17 +82,17 @@ var evenShares = strings.Repeat("\xe0", Trigrams) + strings.Repeat("\xa0", Slots
 // Boilerplate may have all of a phrase but its end, or its start.
 func TestALongLiteralHasSlotsAllAlongIt(t *testing.T) {
 	const phrase = "currently supported within the execution context of the application"
-	slots := ForLiteral(phrase, evenShares).Slots
+	slots := ForLiteral(phrase, evenShares, OfText).Slots
 	for _, part := range []string{phrase[:len(phrase)-10], phrase[10:], phrase[:28] + "\n" + phrase[38:]} {
-		require.NotSubset(t, naiveSlots([]byte(part)), slots, part)
+		require.NotSubset(t, naiveSlots([]byte(part), OfText), slots, part)
 	}
 }
 
 func TestALiteralHasItsRarestGramWhereverThatIs(t *testing.T) {
 	const name = "default implementation for insert"
-	for _, slot := range naiveSlots([]byte(name)) {
+	for _, slot := range naiveSlots([]byte(name), OfText) {
 		shares := evenShares[:slot] + "\x40" + evenShares[slot+1:]
-		require.Equal(t, slot, ForLiteral(name, shares).Slots[0])
+		require.Equal(t, slot, ForLiteral(name, shares, OfText).Slots[0])
 	}
 }
 

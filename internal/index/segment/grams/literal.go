@@ -25,7 +25,7 @@ type Literal struct {
 }
 
 // ForLiteral returns the grams of s. shares has a byte for each slot, which grows with the logarithm of how common that is.
-func ForLiteral(s, shares string) Literal {
+func ForLiteral(s, shares string, sample Sample) Literal {
 	text := s[:min(len(s), maxLiteral)]
 	space := make([]uint32, sieveTrigrams+maxSlots+len(text))
 	spare, space := space[:0:sieveTrigrams], space[sieveTrigrams:]
@@ -48,8 +48,8 @@ func ForLiteral(s, shares string) Literal {
 		if !spansLines(trigram) { // The first two do, as history starts with newlines.
 			all = append(all, newGram(trigram, i, 3, shares))
 		}
-		if hash := sixgram(history); run >= 4 && hash < sixgrams {
-			all = append(all, newGram(Trigrams+hash, i, 6, shares))
+		if hash := sixgram(history); run >= 4 && hash&uint32(sample) == 0 {
+			all = append(all, newGram(sixgramSlot(hash), i, 6, shares))
 		}
 	}
 	slots, rest := choose(slots, all, min(max(minSlots, len(text)/bytesPerSlot), maxSlots))

@@ -1,6 +1,7 @@
 package grams
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,4 +23,12 @@ func TestAWordHasOneFamilyInAnyCase(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCommonWordsThatStandApartAreNoCandidateForTheirName(t *testing.T) {
+	extractor := NewExtractor()
+	defer extractor.Release()
+	block := NewSet(extractor.AppendTextSlots(nil, []byte("disclaimed redis rediscover awsclient isclient")))
+	lacksOne := slices.ContainsFunc(ForLiteral("redisclient", evenShares, OfText).Slots, func(slot uint32) bool { return !block.Has(slot) })
+	require.True(t, lacksOne)
 }

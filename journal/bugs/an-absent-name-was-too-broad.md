@@ -1,0 +1,25 @@
+# An absent name was called too broad
+
+**Found by** a benchmark, and reproduced by a model that tested the manual's caveats.
+
+**How it showed.** With 400,000 files that each have `redis`, `rediscover` and `isClient`, a search for `redisClient` was refused on an idle cluster.
+
+**Cause.** Only [half of all 6-grams](../false-candidates-of-literals.md) were indexed, and none of those where the two words meet. So every file was a candidate.
+
+**Fix.** Segments of version 5 have all of them, in the same slots, and the table of shares is trained anew. Indexes of paths keep the half, so that stored ones need no change.
+
+One shard held 349 MB of Go modules, C headers and Python. We searched it for 2,000 absent names, each of two of its 400 commonest words. Some of those modules also train the shares.
+
+| | Half | All |
+|---|---|---|
+| False candidates in all | 5,974 | 716 |
+| Of one name: p99; most | 59; 564 | 9; 38 |
+| The shard's disk | 330 MB | 398 MB |
+
+The second column is of a prototype whose paths had all 6-grams too.
+
+**What remains.** A name whose 6-grams all occur in its common parts, such as `assert_parameters`, can still be refused. Longer grams would shrink that again, but only positions end it. `TestAPlainNameWithManyFalseCandidatesGetsAWholeAnswer` stays marked.
+
+**Test.** `TestCommonWordsThatStandApartAreNoCandidateForTheirName`.
+
+**Cost.** A fifth more disk, and slower indexing. The figures in docs/performance are from before this.
