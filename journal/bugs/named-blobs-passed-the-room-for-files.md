@@ -4,8 +4,8 @@
 
 **Cause.** The gateway charged for the content in a line, and a line with `blob` has none.
 
-**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, over 64 new paths make the push bring the content. A change of attributes with no shard to ask still pays nothing for its text.
+**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, a blob's new paths past the sixteenth pay for the largest size. The first version asked for the content instead, and a model that tested it found that a copied folder then got 422 while shards were down. A change of attributes with no shard to ask still pays nothing for its text.
 
-**Test.** `TestEveryCopyOfANamedBlobPaysForItsText`.
+**Test.** `TestEveryCopyOfANamedBlobPaysForItsText`, `TestCopiesOfUnchangedFilesNeedNoShard`.
 
 **Cost.** Four bytes of a gateway for each blob of a push, and a lookup for a copy of an unchanged file.

@@ -14,7 +14,7 @@ import (
 func TestEveryCopyOfANamedBlobPaysForItsText(t *testing.T) {
 	text := strings.Repeat("a line\n", 100_000)
 	var copies, marked []api.PushLine
-	for i := range 2 * mostUnsized {
+	for i := range 100 {
 		line := reference(fmt.Sprint("copy", i), text)
 		copies, marked = append(copies, line), append(marked, vendored(line))
 	}
@@ -27,9 +27,6 @@ func TestEveryCopyOfANamedBlobPaysForItsText(t *testing.T) {
 		},
 		"at a path that stays": func(c *cluster) {
 			c.must(full("c1"), inline("a", text))
-			c.shardsDown = true
-			require.Equal(t, api.CodeMissingBlobs, c.push(full("c2"), after(reference("a", text))...))
-			c.shardsDown = false
 			c.must(full("c2"), after(reference("a", text))...)
 		},
 		"with new attributes": func(c *cluster) {
@@ -43,4 +40,21 @@ func TestEveryCopyOfANamedBlobPaysForItsText(t *testing.T) {
 		charged := c.accepts[len(c.accepts)-1].Growth.Total
 		require.InEpsilon(t, uint64(len(copies))*limits.TableBytesToAdd(0, len(text)), charged, 0.05, name)
 	}
+}
+
+func TestCopiesOfUnchangedFilesNeedNoShard(t *testing.T) {
+	var sent, copied, repeated []api.PushLine
+	for i := range 100 {
+		text := fmt.Sprint("text ", i)
+		sent = append(sent, inline(fmt.Sprint("a/", i), text))
+		copied = append(copied, reference(fmt.Sprint("a/", i), text), reference(fmt.Sprint("b/", i), text))
+		repeated = append(repeated, reference(fmt.Sprint("c/", i), "text 0"))
+	}
+	c := newCluster(t)
+	c.must(full("c1"), sent...)
+	c.shardsDown = true
+	c.must(full("c2"), copied...)
+	require.Less(t, c.accepts[1].Growth.Total, uint64(100<<10))
+	c.must(full("c3"), append(copied, repeated...)...)
+	require.Greater(t, c.accepts[2].Growth.Total, uint64(50<<20), "many copies of one blob may be of any size")
 }

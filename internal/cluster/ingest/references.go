@@ -18,8 +18,8 @@ const lookupBatch = 16 << 10
 // storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
 const storedPoll = 500 * time.Millisecond
 
-// mostUnsized bounds the new paths of a push whose text goes unpaid for, because no shard knows its size yet. Past it, the push must bring the content.
-const mostUnsized = 64
+// mostUnsized new paths of a blob pay nothing for its text if no shard knows its size. Its first path has paid, so that bounds what they add.
+const mostUnsized = 16
 
 // These stand for a blob's size until that is known.
 const (
@@ -162,26 +162,17 @@ func (r *references) lookUp(ctx context.Context) {
 	r.queue = nil
 }
 
-// demandUnsized counts blobs as missing if too many new paths name them while no shard can say how large they are.
-func (r *references) demandUnsized() {
-	var ids []string
-	paths := 0
+// chargeUnsized takes a blob at many new paths to be of the largest size, if no shard could say.
+func (r *references) chargeUnsized() {
 	for id, waiting := range r.unsized {
-		if waiting.atNewPaths > 0 && len(ids) < api.MaxBlobList {
-			ids, paths = append(ids, id.String()), paths+waiting.atNewPaths
-		}
-	}
-	if paths > mostUnsized {
-		r.missing = ids
+		r.growth.addText(id, blob.MaxSize, max(0, waiting.atNewPaths-mostUnsized))
 	}
 }
 
 // finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.
 func (r *references) finish(ctx context.Context) error {
 	r.lookUp(ctx)
-	if len(r.missing) == 0 {
-		r.demandUnsized()
-	}
+	r.chargeUnsized()
 	for began := time.Now(); len(r.unstored) > 0 && len(r.missing) == 0; {
 		if time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, storedPoll) {
 			return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly, or with the content that blobs/missing lists.",
