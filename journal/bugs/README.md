@@ -59,6 +59,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [After the lease had ended, nobody could sign out](no-way-out-after-the-lease.md)
 - [Surveys believed a 404, and failed on ordinary changes](one-part-of-a-host-stops-all-passes.md)
 - [A push that was pending at lost manifests was never read again](pending-push-lost-with-the-manifests.md)
+- [A token that had lost a right made the sync delete repositories](a-weaker-token-deleted-repositories.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

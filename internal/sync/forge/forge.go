@@ -47,6 +47,11 @@ type Repo struct {
 	Fork, Archived bool
 	Stars          int
 	Reach          Reach
+
+	// hasNoCode says that its code is switched off, or that it awaits its deletion.
+	hasNoCode bool
+	// owner is the id of its owner at Gitea.
+	owner int64
 }
 
 // Reach is how far a repository's visibility opens its code, besides to those who were given it. A greater one includes a lesser.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,15 +28,20 @@ func (a gitHubAPI) clientFor(owner string) (*github.Client, error) {
 }
 
 // gitHubOwners returns the organisation. For the whole host, it returns those that have the token's user as a member, or have installed the App.
-func (o *Org) gitHubOwners(ctx context.Context) (owners []string, err error) {
+// isPartial says that GitHub has left out some, for whose single sign-on the token isn't authorized.
+func (o *Org) gitHubOwners(ctx context.Context) (owners []string, isPartial bool, err error) {
 	switch {
 	case !o.isWholeHost():
-		return []string{o.name}, nil
+		return []string{o.name}, false, nil
 	case o.account.app != nil:
 		owners, err = o.listInstalled(ctx)
 	default:
+		api := o.rest("", nil)
+		api.onPage = func(header http.Header) {
+			isPartial = isPartial || strings.HasPrefix(header.Get("X-GitHub-SSO"), "partial-results")
+		}
 		var orgs []struct{ Login string }
-		orgs, err = list[struct{ Login string }](ctx, o.rest("", nil), "user/orgs")
+		orgs, err = list[struct{ Login string }](ctx, api, "user/orgs")
 		for _, org := range orgs {
 			owners = append(owners, org.Login)
 		}
@@ -44,11 +50,11 @@ func (o *Org) gitHubOwners(ctx context.Context) (owners []string, err error) {
 		err = errors.New("the token or the App belongs to no organisation; give each organisation's URL")
 	}
 	slices.Sort(owners)
-	return owners, err
+	return owners, isPartial, err
 }
 
 func (a gitHubAPI) list(ctx context.Context) (all []Repo, _ error) {
-	owners, err := a.gitHubOwners(ctx)
+	owners, _, err := a.gitHubOwners(ctx) // ConfirmGone notices an owner that has been left out.
 	if err != nil {
 		return nil, err
 	}
@@ -135,8 +141,21 @@ func (a gitLabAPI) list(ctx context.Context) ([]Repo, error) {
 	if !self.IsAdmin {
 		return nil, errors.New("only an admin's token lists a whole GitLab; give each group's URL")
 	}
+	if err := requireAdminMode(ctx, a.rest("", nil)); err != nil {
+		return nil, err
+	}
 	listed, err := list[*gitlab.Project](ctx, a.rest("", nil), gitLabProjectsPath(""))
 	return a.withCode(listed), err
+}
+
+// requireAdminMode makes a call that only a GitLab's admins may make. Under Admin Mode, an admin's
+// token without that scope is shown what any user's is, though GitLab still calls its user an admin.
+func requireAdminMode(ctx context.Context, api rest) error {
+	_, _, err := get[struct{}](ctx, api, "application/appearance")
+	if hasStatus(err, http.StatusForbidden) {
+		return fmt.Errorf("%w, since it lacks the scope admin_mode", ErrLowRank)
+	}
+	return err
 }
 
 func (a gitLabAPI) page(ctx context.Context, number int) (repos []Repo, next int, err error) {
@@ -151,9 +170,8 @@ func (a gitLabAPI) page(ctx context.Context, number int) (repos []Repo, next int
 
 func (a gitLabAPI) withCode(listed []*gitlab.Project) (repos []Repo) {
 	for _, p := range listed {
-		hasNoCode := p != nil && (p.MarkedForDeletionOn != nil || p.RepositoryAccessLevel == gitlab.DisabledAccessControl)
-		if !hasNoCode {
-			repos = append(repos, a.repo(p))
+		if repo := a.repo(p); !repo.hasNoCode {
+			repos = append(repos, repo)
 		}
 	}
 	return repos
@@ -175,7 +193,8 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	return Repo{
 		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace, SSHURL: p.SSHURLToRepo,
 		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount),
-		Reach: gitLabReach(string(p.Visibility), string(p.RepositoryAccessLevel)),
+		Reach:     gitLabReach(string(p.Visibility), string(p.RepositoryAccessLevel)),
+		hasNoCode: p.MarkedForDeletionOn != nil || p.RepositoryAccessLevel == gitlab.DisabledAccessControl,
 	}
 }
 
@@ -189,48 +208,61 @@ func giteaReposPath(org string) string {
 	return "orgs/" + url.PathEscape(org) + "/repos"
 }
 
-// list leaves out what can't be fetched.
-func (a giteaAPI) list(ctx context.Context) (repos []Repo, err error) {
+// giteaDetails adds a field that Gitea's client lacks.
+type giteaDetails struct {
+	gitea.Repository
+	// HasCode is nil before Gitea 1.25.
+	HasCode *bool `json:"has_code"`
+}
+
+// listings is the API for any token's listings.
+func (a giteaAPI) listings() rest {
 	api := a.rest("", nil)
 	api.ignoresTotals = true
+	return api
+}
+
+// inactiveOwners is empty unless the token is an admin's. For any other, those users' repositories are listed, and their fetches fail.
+func (a giteaAPI) inactiveOwners(ctx context.Context) (map[int64]bool, error) {
 	var users []giteaUser
 	if a.isWholeHost() && !a.account.isAnonymous() {
-		// Only an admin is told who is inactive. For any other token, those users' repositories are listed, and their fetches fail.
-		users, err = list[giteaUser](ctx, api, "admin/users?is_active=false")
+		var err error
+		users, err = list[giteaUser](ctx, a.listings(), "admin/users?is_active=false")
 		if err != nil && !hasStatus(err, http.StatusForbidden) {
 			return nil, err
 		}
 	}
-	inactive := inactiveAmong(users)
-	listed, err := list[struct {
-		gitea.Repository
-		// HasCode is nil before Gitea 1.25.
-		HasCode *bool `json:"has_code"`
-	}](ctx, api, giteaReposPath(a.name))
-	for _, r := range listed {
-		isClosed := r.HasCode != nil && !*r.HasCode || r.Owner != nil && inactive[r.Owner.ID]
-		if !isClosed {
-			repos = append(repos, fromGitea(&r.Repository))
+	return inactiveAmong(users), nil
+}
+
+// list leaves out what can't be fetched.
+func (a giteaAPI) list(ctx context.Context) (repos []Repo, _ error) {
+	inactive, err := a.inactiveOwners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := list[giteaDetails](ctx, a.listings(), giteaReposPath(a.name))
+	for _, details := range listed {
+		if repo := fromGitea(details); !repo.hasNoCode && !inactive[repo.owner] {
+			repos = append(repos, repo)
 		}
 	}
 	return repos, err
 }
 
 func (a giteaAPI) get(ctx context.Context, path string) (Repo, error) {
-	r, _, err := get[*gitea.Repository](ctx, a.rest("", nil), "repos/"+path)
+	r, _, err := get[giteaDetails](ctx, a.rest("", nil), "repos/"+path)
 	return fromGitea(r), err
 }
 
-func fromGitea(r *gitea.Repository) Repo {
-	if r == nil {
-		return Repo{}
-	}
+func fromGitea(r giteaDetails) Repo {
 	// Gitea marks a repository neither private nor internal when its owner is for signed-in users only.
 	owner := cmp.Or(r.Owner, &gitea.User{})
 	public := !r.Private && !r.Internal && owner.Visibility == gitea.VisibleTypePublic
 	return Repo{
 		ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, SSHURL: r.SSHURL,
 		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars, Reach: giteaReach(r.Private, string(owner.Visibility)),
+		hasNoCode: r.HasCode != nil && !*r.HasCode, owner: owner.ID,
 	}
 }
 

@@ -38,6 +38,8 @@ type rest struct {
 	totalsDrift bool
 	// pace is nil if requests needn't wait for each other.
 	pace *rate.Limiter
+	// onPage is given the header of each page of a listing, unless it is nil.
+	onPage func(http.Header)
 }
 
 // call sends a request, which has JSON as its body unless that is nil.
@@ -166,6 +168,9 @@ func (r rest) readPage(ctx context.Context, path string) (page restPage, _ error
 	answer, header, err := r.call(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return page, err
+	}
+	if r.onPage != nil {
+		r.onPage(header)
 	}
 	var search struct{ Data json.RawMessage }
 	if r.kind == Gitea && json.Unmarshal(answer, &search) == nil && search.Data != nil {

@@ -133,31 +133,31 @@ func (h *Host) surveyor() surveyor {
 // Check fails unless the token is shown all permissions. A host gives a lesser token shorter listings, and no error.
 func (h *Host) Check(ctx context.Context) (Rank, error) {
 	rank, err := h.surveyor().rank(ctx)
-	return rank, h.explain(err)
+	return rank, h.Explain(err)
 }
 
 // Survey reads the permissions with a token that has just been checked. It fails if the token's rank has changed by the end.
 func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
 	found := &findings{absent: map[string]error{}, Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}}}
 	if err := h.surveyor().survey(ctx, rank, found); err != nil {
-		return nil, h.explain(err)
+		return nil, h.Explain(err)
 	}
 	if err := found.failAbsent(); err != nil {
-		return nil, h.explain(err)
+		return nil, h.Explain(err)
 	}
 	// With no organisation left, nothing shows that the host is answering at all.
 	if !slices.ContainsFunc(h.orgs, func(o *Org) bool { return found.Failed[OwnerPart(o.name)] == nil }) {
-		return nil, h.explain(found.Failed[OwnerPart(h.orgs[0].name)])
+		return nil, h.Explain(found.Failed[OwnerPart(h.orgs[0].name)])
 	}
 	after, err := h.Check(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if after.user != rank.user || after.isAdmin != rank.isAdmin || !slices.Equal(after.owners, rank.owners) {
-		return nil, h.explain(errors.New("the token's rights have changed meanwhile"))
+		return nil, h.Explain(errors.New("the token's rights have changed meanwhile"))
 	}
 	if h.IsLinked() && !slices.ContainsFunc(slices.Collect(maps.Values(found.Accounts)), func(subject string) bool { return subject != "" }) {
-		return nil, h.explain(fmt.Errorf("no account is linked to the provider %q; check --link-provider", h.link))
+		return nil, h.Explain(fmt.Errorf("no account is linked to the provider %q; check --link-provider", h.link))
 	}
 	for id, grant := range found.Repos {
 		if found.Failed[RepoPart(id)] != nil {
@@ -170,19 +170,20 @@ func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
 var neededForPermissions = map[Kind]string{
 	GitHub: "an owner's token with repo and admin:org, or an App that reads contents, metadata, members, administration and organisation roles",
 	GitLab: "read_api and read_repository, as an admin or as Owner of the top-level group",
-	Gitea:  "a site admin's token with read:admin, read:organization, read:repository and read:user, which isn't limited to public resources",
+	Gitea:  "a site admin's token with read:admin, read:organization, read:repository and read:user, which isn't limited to public resources, and whose user isn't restricted",
 }
 
 // ErrLowRank is for a token that works, and isn't shown everything.
 var ErrLowRank = errors.New("the token isn't shown everything")
 
-func (h *Host) explain(err error) error {
+// Explain says of an error, which may be nil, that it has ended a survey, and what to do.
+func (h *Host) Explain(err error) error {
 	if err == nil {
 		return nil
 	}
 	first := h.orgs[0]
 	err = fmt.Errorf("can't read the permissions of %s: %w", h, err)
-	if hasStatus(err, http.StatusForbidden) {
+	if hasStatus(err, http.StatusForbidden) && !errors.Is(err, ErrLowRank) {
 		err = fmt.Errorf("%w, so %w", err, ErrLowRank)
 	}
 	if errors.Is(err, ErrLowRank) {

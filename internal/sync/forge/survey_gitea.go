@@ -72,9 +72,14 @@ func (g giteaSurveyor) rank(ctx context.Context) (Rank, error) {
 		return Rank{}, errors.New("it is Forgejo, whose rules for reading code may differ from Gitea's, and haven't been checked")
 	}
 	self, _, err := get[giteaUser](ctx, g.rest(""), "user")
-	if err == nil && !self.IsAdmin {
-		err = ErrLowRank
+	if err != nil {
+		return Rank{}, err
 	}
+	if !self.IsAdmin || self.Restricted {
+		return Rank{}, ErrLowRank
+	}
+	// Releases after 1.25 refuse this to a token that is limited to public resources.
+	_, _, err = get[struct{}](ctx, g.rest(""), "user/settings")
 	return Rank{user: self.ID, isAdmin: true}, err
 }
 

@@ -84,9 +84,12 @@ func (g gitHubSurveyor) graph(owner string) rest { return g.orgs[0].graph(owner,
 
 func (g gitHubSurveyor) rank(ctx context.Context) (rank Rank, _ error) {
 	for _, org := range g.orgs {
-		owners, err := org.gitHubOwners(ctx)
+		owners, isPartial, err := org.gitHubOwners(ctx)
 		if err != nil {
 			return rank, err
+		}
+		if isPartial {
+			return rank, fmt.Errorf("%w; authorize it for each organisation's single sign-on, or give each organisation's URL", ErrLowRank)
 		}
 		rank.owners = append(rank.owners, owners...)
 	}

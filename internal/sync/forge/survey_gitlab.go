@@ -93,8 +93,11 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 		IsAdmin bool  `json:"is_admin"`
 	}](ctx, g.rest(""), "user")
 	rank := Rank{user: self.ID, isAdmin: self.IsAdmin}
-	if err != nil || self.IsAdmin {
+	if err != nil {
 		return rank, err
+	}
+	if self.IsAdmin {
+		return rank, requireAdminMode(ctx, g.rest(""))
 	}
 	for _, org := range g.orgs {
 		if org.isWholeHost() {

@@ -88,8 +88,6 @@ type Mirror struct {
 	grantTimes grantTimes
 	fetchWait  time.Duration
 	owesGrants bool
-	// hasLowRank says that the last survey found its token isn't shown everything.
-	hasLowRank atomic.Bool
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.

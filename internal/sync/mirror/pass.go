@@ -109,8 +109,11 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 		}
 		for _, f := range gone[from] {
 			jobs = append(jobs, job{record: f.target.record, name: f.known.Name, origin: f.known.Key, do: func(ctx context.Context) error {
-				err := m.follow(ctx, f.target, rules)
-				if doubt == nil && f.repo != nil && !f.isOrphan() {
+				if doubt != nil {
+					return m.follow(ctx, f.target, rules)
+				}
+				err := m.withdrawIfGone(ctx, f)
+				if f.repo != nil && !f.isOrphan() {
 					from.health.noteWithdrawal(f.repo.Name, err)
 				}
 				return err

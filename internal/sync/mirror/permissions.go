@@ -93,14 +93,8 @@ func (m *Mirror) doubtToken(ctx context.Context) error {
 	if host == nil {
 		return nil
 	}
-	if _, err := host.Check(ctx); err != nil {
-		return err
-	}
-	// Only a survey finds that a Gitea's token is limited to public repositories.
-	if m.hasLowRank.Load() {
-		return forge.ErrLowRank
-	}
-	return nil
+	_, err := host.Check(ctx)
+	return err
 }
 
 // copyPermissions makes one pass, and tells the log and the server of a failure.
@@ -141,8 +135,10 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	survey, err := p.Host.Survey(ctx, rank)
-	m.hasLowRank.Store(errors.Is(err, forge.ErrLowRank))
 	if err != nil {
+		return false, err
+	}
+	if err := m.probeRank(ctx, survey); err != nil {
 		return false, err
 	}
 	surveyed := time.Now()

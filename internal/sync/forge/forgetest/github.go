@@ -31,6 +31,8 @@ type GitHub struct {
 	// AppKey checks the App's proofs, and AppPermissions are its installation's.
 	AppKey         *rsa.PublicKey
 	AppPermissions map[string]string
+	// UnauthorizedOrg is a second organisation, for whose single sign-on the token isn't authorized.
+	UnauthorizedOrg string
 	// Broken has the nodes, such as "Team:3", for which GraphQL answers null and an error.
 	Broken map[string]bool
 }
@@ -154,7 +156,12 @@ func (g *GitHub) serveApp(w http.ResponseWriter, r *http.Request, path, proof st
 
 func (g *GitHub) serveREST(w http.ResponseWriter, r *http.Request, path string) {
 	switch path {
+	case "orgs/" + g.UnauthorizedOrg:
+		refuse(w, http.StatusForbidden)
 	case "user/orgs":
+		if g.UnauthorizedOrg != "" {
+			w.Header().Set("X-GitHub-SSO", "partial-results; organizations=2")
+		}
 		reply(w, []Object{{"id": 1, "login": "acme"}})
 	case "user/memberships/orgs/acme":
 		reply(w, Object{"state": "active", "role": strings.ToLower(g.Users[0].Role)})

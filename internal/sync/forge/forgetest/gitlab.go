@@ -15,10 +15,12 @@ import (
 type GitLab struct {
 	Common
 	// IsAdmin says that the token's user is an admin. Otherwise it is GitLab.com, with its rate limits.
-	IsAdmin  bool
-	Users    []GitLabUser
-	Groups   []GitLabGroup
-	Projects []GitLabProject
+	IsAdmin bool
+	// LacksAdminMode says that Admin Mode is on, and that the token lacks its scope.
+	LacksAdminMode bool
+	Users          []GitLabUser
+	Groups         []GitLabGroup
+	Projects       []GitLabProject
 }
 
 // GitLabUser is an account.
@@ -132,6 +134,10 @@ func (g *GitLab) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusTooManyRequests)
 	case len(parts) == 1:
 		g.serveTop(w, r, parts[0])
+	case parts[0] == "application" && (!g.IsAdmin || g.LacksAdminMode):
+		refuse(w, http.StatusForbidden)
+	case parts[0] == "application":
+		reply(w, Object{})
 	case parts[0] == "groups":
 		g.serveGroup(w, r, number(strings.Replace(parts[1], "acme", "1", 1)), strings.Join(parts[2:], "/"))
 	case len(parts) == 3:
