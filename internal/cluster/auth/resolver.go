@@ -174,3 +174,12 @@ func (r *Resolver) ConfirmAdmin(who Principal) error {
 	}
 	return nil
 }
+
+// Recheck fails if the proof that a request came with would no longer pass Resolve.
+func (r *Resolver) Recheck(req *http.Request, who Principal) error {
+	if who.Proof == ByAdminToken {
+		return r.ConfirmAdmin(who)
+	}
+	_, err := r.resolve(req)
+	return err
+}

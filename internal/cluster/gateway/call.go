@@ -57,6 +57,8 @@ type call struct {
 	trail     trail
 	// resourceMetadata, if set, is the URL at which a caller who gets 401 learns how to sign in.
 	resourceMetadata string
+	// checkProof fails once the caller's admin token, JWT or cookie has been withdrawn, of which the catalog knows nothing.
+	checkProof func() error
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.

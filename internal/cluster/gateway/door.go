@@ -129,6 +129,7 @@ func (s *Server) recognize(c *call, route route) (err error) {
 			return err
 		}
 	}
+	c.checkProof = func() error { return s.auth.Recheck(c.r, c.who) }
 	c.lobby = s.lobby
 	c.answerHasRoom = route.load == listing || route.load == wholeTeam || route.load == toolCall
 	c.account, c.room = accountOf(c.who), s.readersRoom

@@ -162,6 +162,9 @@ func (s *Server) file(c *call) error {
 	}
 	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
 		if c.written {
+			if err := c.checkProof(); err != nil {
+				return err
+			}
 			if err := s.cfg.Searcher.CheckStillReadable(c.r.Context(), c.who.Credentials(), text.Epoch, v.Repo.Id); err != nil {
 				return err
 			}

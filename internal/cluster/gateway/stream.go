@@ -71,6 +71,9 @@ func (s *stream) sendPiece() {
 			s.c.w.Header().Set("Content-Disposition", s.disposition)
 		}
 	}
+	if s.err == nil && s.c.written && len(s.b) > 0 {
+		s.err = s.c.checkProof()
+	}
 	if s.err == nil {
 		_, s.err = s.c.Write(s.b)
 	}
