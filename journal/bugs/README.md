@@ -60,6 +60,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Surveys believed a 404, and failed on ordinary changes](one-part-of-a-host-stops-all-passes.md)
 - [A push that was pending at lost manifests was never read again](pending-push-lost-with-the-manifests.md)
 - [A token that had lost a right made the sync delete repositories](a-weaker-token-deleted-repositories.md)
+- [An export outlasted its admin token](export-outlasts-the-admin-token.md)
+- [A closed repository reached its former readers in two more ways](closed-repository-reached-former-readers-again.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

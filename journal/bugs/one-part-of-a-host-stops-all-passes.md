@@ -8,6 +8,6 @@
 
 **Fix.** A part has gone only if a later listing lacks it. A named organisation is a part, except for a GitHub App. Totals may grow, and teams are paged to the end.
 
-**Test.** The tester's script passes. The project has no test of its own for it yet.
+**Test.** `TestAProxys404StripsNoReader`, `TestADeletedOrganisationStopsNoRemovalElsewhere`, `TestAHostThatGrowsDuringEachListingFailsNoPass`, `TestAWrongCountOfATeamFailsNoPass`.
 
 **Cost.** One more request for each listing of a Gitea team.

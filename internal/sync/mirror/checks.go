@@ -24,6 +24,8 @@ type checks struct {
 	ended chan struct{}
 	// audiences are by the host's ids, from the last survey whose removals were made. The map is replaced, and never changed.
 	audiences map[string]audience
+	// relisted has what jobs have heard from the host since the last survey began, by its ids.
+	relisted map[string][]audience
 	// awaiting has the records whose last job ended with errAwaitsRemovals.
 	awaiting map[*record]bool
 }
@@ -35,7 +37,7 @@ type checkedRepo struct{ name, hostID string }
 type lastChecks struct{ tried, succeeded time.Time }
 
 func newChecks() *checks {
-	return &checks{byRepo: map[checkedRepo]lastChecks{}, ended: make(chan struct{}), awaiting: map[*record]bool{}}
+	return &checks{byRepo: map[checkedRepo]lastChecks{}, ended: make(chan struct{}), awaiting: map[*record]bool{}, relisted: map[string][]audience{}}
 }
 
 func checkedAs(name, hostID string) checkedRepo { return checkedRepo{strings.ToLower(name), hostID} }
@@ -83,6 +85,30 @@ func (c *checks) surveyed() map[string]audience {
 	return c.audiences
 }
 
+func (c *checks) beginSurvey() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.relisted)
+}
+
+// noteRelisted comes before a job reads what was surveyed, and a pass calls narrowed before it asks isOutdated.
+// So either the job holds its commit back, or the pass its grants.
+func (c *checks) noteRelisted(hostID string, now audience) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.relisted[hostID], now) {
+		c.relisted[hostID] = append(c.relisted[hostID], now)
+	}
+}
+
+// isOutdated reports whether a repository may have got a commit while it had fewer readers than the last survey gives it.
+func (c *checks) isOutdated(repo *api.Repo) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	surveyed := c.audiences[repo.Origin.HostID]
+	return slices.ContainsFunc(c.relisted[repo.Origin.HostID], func(now audience) bool { return !surveyed.isWithin(now) })
+}
+
 func (c *checks) hold(r *record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,7 +129,7 @@ func (c *checks) narrowed(r *rights) []*record {
 	for id, listed := range r.repos {
 		before, isKnown := c.audiences[id]
 		switch {
-		case !listed.isSpared:
+		case !listed.isSpared && !listed.keepsOthers:
 			audiences[id] = listed.audience
 		case isKnown:
 			audiences[id] = before

@@ -66,6 +66,7 @@ func (c *copying) revoke(ctx context.Context) error {
 	if err := c.readRepos(ctx); err != nil {
 		return errors.Join(notRemoved, err)
 	}
+	c.rights.noteSparedReaders(c.repos)
 	c.rights.doubtVanished(c.repos, c.maxDelete)
 	notDropped := c.changeRepos(ctx, func(repo *api.Repo) (bool, error) { return c.apply(ctx, repo, revoking) })
 	return errors.Join(notRemoved, notDropped, c.endAbsentUsers(ctx))

@@ -120,7 +120,10 @@ func (g *granter) behind() (failed, unfetched []api.Repo) {
 	for _, repo := range g.repos {
 		due, last := g.due(&repo, growing), g.checks.of(&repo)
 		switch {
-		case due.IsZero(), last.succeeded.After(due):
+		case due.IsZero():
+		case g.checks.isOutdated(&repo):
+			unfetched = append(unfetched, repo)
+		case last.succeeded.After(due):
 		case last.tried.After(due):
 			failed = append(failed, repo)
 		default:
@@ -189,7 +192,7 @@ func (g *granter) join(ctx context.Context, team string, users []string, oldestF
 func (g *granter) giveReaders(ctx context.Context) error {
 	growing := g.growing()
 	return g.changeRepos(ctx, func(repo *api.Repo) (hasWritten bool, _ error) {
-		if g.checks.of(repo).succeeded.Before(g.due(repo, growing)) {
+		if g.checks.of(repo).succeeded.Before(g.due(repo, growing)) || g.checks.isOutdated(repo) {
 			return false, nil
 		}
 		hasWritten, err := g.apply(ctx, repo, granting)

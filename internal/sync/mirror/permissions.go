@@ -134,6 +134,7 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	m.checks.beginSurvey()
 	survey, err := p.Host.Survey(ctx, rank)
 	if err != nil {
 		return false, err

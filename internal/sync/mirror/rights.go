@@ -49,6 +49,8 @@ type repoRights struct {
 	// readers are sorted.
 	readers  []string
 	isSpared bool
+	// keepsOthers says that a spared team which the survey doesn't give it stays among its readers.
+	keepsOthers bool
 }
 
 // rightsOf takes a function that gives the place of a path on the host.
@@ -147,6 +149,21 @@ func (r *rights) isOfSparedOwner(repo *api.Repo) bool {
 	_, isListed := r.of(repo)
 	place := strings.ToLower(repo.Origin.Place)
 	return !isListed && slices.ContainsFunc(r.sparedOwners, func(owner string) bool { return strings.HasPrefix(place, owner) })
+}
+
+// noteSparedReaders takes the server's repositories, and sets keepsOthers.
+func (r *rights) noteSparedReaders(repos []api.Repo) {
+	for _, repo := range repos {
+		listed, isListed := r.of(&repo)
+		if isListed && slices.ContainsFunc(without(repo.Readers, listed.readers), r.isSparedReader) {
+			listed.keepsOthers = true
+			r.repos[repo.Origin.HostID] = listed
+		}
+	}
+}
+
+func (r *rights) isSparedReader(reader string) bool {
+	return r.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
 }
 
 // keepEarlier takes the server's teams, and lets those of frozen repositories keep the members whom the host still admits.

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/internal/base/copied"
 )
@@ -14,7 +13,7 @@ func dropReaders(f *facts) action {
 	}
 	listed, isListed := f.rights.of(f.repo)
 	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
-		isSpared := listed.isSpared || f.rights.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
+		isSpared := listed.isSpared || f.rights.isSparedReader(reader)
 		standsIn := isListed && reader == "team:"+earlierTeam(f.repo.Origin.HostID)
 		return copied.IsReader(reader) && !holdsName(listed.readers, reader) && !isSpared && !standsIn
 	})

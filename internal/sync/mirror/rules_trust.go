@@ -22,12 +22,17 @@ func audienceOf(repoPath string, reach forge.Reach) audience {
 	return audience{strings.ToLower(path.Dir(repoPath)), reach}
 }
 
+// isWithin reports whether all who read a repository by this audience also do by another.
+func (a audience) isWithin(other audience) bool {
+	return a.owner == other.owner && a.reach <= other.reach
+}
+
 var errAwaitsRemovals = errors.New("its new commits wait for a pass of permissions, since it may have lost readers on its host")
 
 // awaitRemovals keeps new commits from the readers that a repository had before it was closed, or moved to another owner.
 // Only a survey can say who stays, so they wait for the removals of one that has seen it as it is now.
 func awaitRemovals(f *facts) action {
-	if f.relisted == nil || f.repo == nil || !slices.ContainsFunc(f.repo.Readers, copied.IsReader) {
+	if f.relisted == nil || f.repo == nil {
 		return nil
 	}
 	if !f.copiesReaders {
@@ -35,7 +40,8 @@ func awaitRemovals(f *facts) action {
 	}
 	now := audienceOf(f.relisted.Path, f.relisted.Reach)
 	surveyed, isSurveyed := f.surveyed[f.target.onHost().id()]
-	if isSurveyed && surveyed.owner == now.owner && surveyed.reach <= now.reach {
+	// One that has no copied reader yet may be about to get those of the last survey.
+	if isSurveyed && surveyed.isWithin(now) || !isSurveyed && !slices.ContainsFunc(f.repo.Readers, copied.IsReader) {
 		return nil
 	}
 	return finish{errAwaitsRemovals}

@@ -195,6 +195,9 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		}
 		now, err := listed.org.Get(ctx, listed.Path)
 		s.relisted = &now
+		if err == nil {
+			s.checks.noteRelisted(listed.id(), audienceOf(now.Path, now.Reach))
+		}
 		return errors.Join(err, s.lookAgain(ctx))
 	case proof:
 		s.proofs[a], err = s.check(ctx, a)
