@@ -25,6 +25,8 @@ type TeamState struct {
 	Members []string `json:"members"`
 	// Version changes with each write, and is also the answer's ETag.
 	Version string `json:"version"`
+	// Cursor is set if further members follow.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // TeamList is a page of GET /api/v1/teams.

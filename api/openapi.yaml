@@ -387,6 +387,7 @@ paths:
     get:
       operationId: getTeam
       summary: A team's members
+      parameters: [{name: cursor, in: query, schema: {type: string}}]
       security: [{admin: []}, {session: [], sessionID: []}]
       responses:
         "200":
@@ -1227,6 +1228,7 @@ components:
       type: object
       required: [name, members, version]
       properties:
+        cursor: {type: string, description: "Present if over 200,000 members were left to list."}
         name: {type: string}
         members: {$ref: "#/components/schemas/Strings"}
         version: {$ref: "#/components/schemas/Version"}

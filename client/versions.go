@@ -38,9 +38,20 @@ func (c *Client) ForgetRepoAt(ctx context.Context, name, version string) error {
 	return do[api.Deletion](ctx, c, req, nil)
 }
 
-// Team returns a team's members and its version.
+// Team returns all of a team's members, and the version that it had at its first page.
 func (c *Client) Team(ctx context.Context, name string) (*api.TeamState, error) {
-	return call[api.TeamState](ctx, c, request{method: http.MethodGet, path: "teams/" + name}, nil)
+	team, err := call[api.TeamState](ctx, c, request{method: http.MethodGet, path: "teams/" + name}, nil)
+	if err != nil {
+		return nil, err
+	}
+	for team.Cursor != "" {
+		page, err := call[api.TeamState](ctx, c, request{method: http.MethodGet, path: "teams/" + name, query: url.Values{"cursor": {team.Cursor}}}, nil)
+		if err != nil {
+			return nil, err
+		}
+		team.Members, team.Cursor = append(team.Members, page.Members...), page.Cursor
+	}
+	return team, nil
 }
 
 // PutTeamAt is PutTeam, if the team is at this version.

@@ -2249,8 +2249,10 @@ func (x *ListSyncsResponse) GetMore() bool {
 }
 
 type GetTeamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Only members that sort after this are listed.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2292,10 +2294,19 @@ func (x *GetTeamRequest) GetName() string {
 	return ""
 }
 
+func (x *GetTeamRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type GetTeamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if it was never written.
-	Team          *SetTeam `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
+	Team *SetTeam `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
+	// It has further members.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2335,6 +2346,13 @@ func (x *GetTeamResponse) GetTeam() *SetTeam {
 		return x.Team
 	}
 	return nil
+}
+
+func (x *GetTeamResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type ListFormerNamesRequest struct {
@@ -5257,11 +5275,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"O\n" +
 	"\x11ListSyncsResponse\x12&\n" +
 	"\x05syncs\x18\x01 \x03(\v2\x10.spur.SyncStatusR\x05syncs\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"$\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\":\n" +
 	"\x0eGetTeamRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"H\n" +
 	"\x0fGetTeamResponse\x12!\n" +
-	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"B\n" +
+	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"B\n" +
 	"\x16ListFormerNamesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"U\n" +

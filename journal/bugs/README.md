@@ -62,6 +62,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A token that had lost a right made the sync delete repositories](a-weaker-token-deleted-repositories.md)
 - [An export outlasted its admin token](export-outlasts-the-admin-token.md)
 - [A closed repository reached its former readers in two more ways](closed-repository-reached-former-readers-again.md)
+- [A session returned with its account](session-returns-with-its-account.md)
+- [Changes of one team overtook each other](joins-overtook-each-other.md)
+- [The roster held 200,000 people](roster-held-too-few.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Each write overtakes those in flight, and the losers retried in no order.
 
-**Fix.** Once the admin's write has lost, the leader holds tokens' writes to that name. Taking turns in a gateway wouldn't have covered several gateways. Many changes of one team at once still overtake each other.
+**Fix.** Once the admin's write has lost, the leader holds tokens' writes to that name. Taking turns in a gateway wouldn't have covered several gateways.
 
 **Test.** `TestTokensWaitForAnAdminsWriteThatTheyHaveOvertaken`.
 

@@ -22,7 +22,9 @@ const (
 	RequestBytes = 8 << 20
 	CommandBytes = 500 << 10
 	Readers      = 10_000
-	// TeamMembers keeps the replacement of a whole team to a few seconds.
+	// TeamSize holds all accounts of a large code host.
+	TeamSize = 5_000_000
+	// TeamMembers in one request or page keep it to a few seconds.
 	TeamMembers = 200_000
 	// HeaderBytes holds a GET search with the longest query and cursor.
 	HeaderBytes = 256 << 10

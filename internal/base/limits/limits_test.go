@@ -39,7 +39,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
 
 		limits.RepoNameBytes, api.MaxRefBytes, api.MaxRefs, limits.RepoRefFilesPerShard, limits.MostRepoRefFiles, limits.RefFilesPerShard, api.MaxRefsInScope,
-		limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
+		limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamSize, limits.TeamMembers, limits.CommandBytes,
 		int64(limits.GrantWaitTime), int64(limits.RefilingTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.PrefixRepos, limits.Syncs, api.MaxSyncList,
 
 		limits.ReadRequestBytes, limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),

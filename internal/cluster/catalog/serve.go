@@ -73,7 +73,7 @@ func (s *Server) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wi
 // GetTeam implements wire.CatalogServer.
 func (s *Server) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetTeamResponse, error) {
-		return &wire.GetTeamResponse{Team: v.Team(req.Name)}, nil
+		return v.TeamPage(req), nil
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"slices"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -56,8 +58,9 @@ func (d *draft) follow(ctx context.Context, change *wire.ChangeTeam) error {
 	members := slices.Concat(state.Without(found.Team.GetMembers(), change.Remove), change.Add)
 	slices.Sort(members)
 	members = slices.Compact(members)
-	if err := state.CheckTeamSize(len(members)); err != nil {
-		return err
+	if found.More || len(members) > limits.TeamMembers {
+		return api.Errorf(api.CodeTooLarge, "Send the change in several requests.",
+			"a team of over %d members changes by at most %d at a time", limits.TeamMembers, state.MembersAtOnce)
 	}
 	return d.bringTo(members)
 }

@@ -27,12 +27,13 @@ func checkJoinable(name string, joining []string) error {
 
 func (s *Server) getTeam(c *call) error {
 	name, err := c.teamName()
-	if err != nil {
+	p := c.params()
+	if err := cmp.Or(err, p.err); err != nil {
 		return err
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	found, err := s.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: name})
+	found, err := s.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: name, After: strings.ToValidUTF8(p.Get("cursor"), "")})
 	if err != nil {
 		return err
 	}
@@ -40,6 +41,9 @@ func (s *Server) getTeam(c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the name, or create the team with PUT.", "there is no team %q", name)
 	}
 	team := api.TeamState{Name: name, Members: found.Team.Members, Version: formatVersion(found.Team.Version)}
+	if found.More {
+		team.Cursor = team.Members[len(team.Members)-1]
+	}
 	c.setETag(team.Version)
 	return c.answer(team)
 }

@@ -27,8 +27,8 @@ const (
 const (
 	// pageSize is the most that GitHub and GitLab give. Gitea gives fewer, as its admin has set.
 	pageSize = 100
-	// maxPages ends a listing that would never end.
-	maxPages = 10_000
+	// maxPages ends a listing that would never end. At Gitea's 50 a page, it holds the largest roster.
+	maxPages = 100_000
 	// everyOwner ends the URL of a whole host that is served under a path, which would otherwise be an organisation's.
 	everyOwner = "*"
 )

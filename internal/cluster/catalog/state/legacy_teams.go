@@ -73,7 +73,7 @@ func (l legacy) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, resu
 	joining := slices.DeleteFunc(sortedSet(c.Add), isMember)
 	leaving := slices.DeleteFunc(sortedSet(c.Remove), func(user string) bool { return !isMember(user) })
 	size := int(row.GetSize()) + len(row.GetMembers()) + len(joining) - len(leaving)
-	if err := cmp.Or(checkPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()), CheckTeamSize(size)); err != nil {
+	if err := cmp.Or(checkPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()), l.checkTeamSize(size)); err != nil {
 		return err
 	}
 	l.moveMembers(c.Name, joining, leaving, len(c.Add) > 0, result)

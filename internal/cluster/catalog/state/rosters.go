@@ -74,6 +74,7 @@ func (t *txn) draftRoster(c *wire.DraftTeam) *api.Error {
 		t.set(membershipKey(user, name), key{}.epoch(t.meta.Epoch).raw([]byte{1}))
 		t.set(membersOf(name).text(user), nil)
 		draft.HasNewMember = draft.HasNewMember || !t.isMember(c.Team, row, user)
+		t.endSessionsOnReturn(c.Team, row, user)
 	}
 	for _, user := range c.Remove {
 		t.dropMembership(user, name)
@@ -120,6 +121,7 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 		result.Awaited = t.awaitedIn(t.readThrough(opens))
 	}
 	t.endRoster(rosterOf(c.Name, row))
+	t.stampReplacement(c.Name)
 	t.put(rosterKey(draftMark+id), &wire.Roster{Team: c.Name, From: t.meta.Epoch})
 	result.Version = t.putTeam(c.Name, id, int(draft.Size))
 	return nil

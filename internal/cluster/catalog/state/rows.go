@@ -26,6 +26,8 @@ const (
 	tableFormerName = 'f'
 	tableMembership = 'M' // versioned
 	tableMember     = 'T'
+	tableNamed      = '@' // versioned
+	tableReplaced   = '~'
 	tableRoster     = 'g'
 	tableSweep      = 'v'
 	tableFreeList   = 'F'

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -32,5 +33,20 @@ func (t *txn) admitSession(session *wire.AddToken) {
 	others := t.sessions(session.Parent)
 	if len(others) >= limits.Sessions {
 		t.dropToken(others[0])
+	}
+}
+
+// endSessionsOnReturn comes before a user is added to a team. Nobody signs in while they are off the roster, so
+// a session of someone who joins it is from before they left. No list shows sessions, so a sync may not know of it.
+func (t *txn) endSessionsOnReturn(team string, row *wire.SetTeam, user string) {
+	if team != api.RosterTeam || !t.HasFormat(6) || t.isMember(team, row, user) {
+		return
+	}
+	for _, hash := range t.under(in(tableUserToken).text(user)) {
+		token := &wire.AddToken{}
+		t.get(in(tableToken).raw(hash), token)
+		if isSession(token) {
+			t.dropToken(slices.Clone(hash))
+		}
 	}
 }

@@ -27,13 +27,23 @@ func (v *View) teamRow(name string) *wire.SetTeam {
 	return team
 }
 
-// Team returns a team's members, in order, and its version. It is nil if it was never written.
+// Team returns the first page of a team. It is nil if that was never written.
 func (v *View) Team(name string) *wire.SetTeam {
-	team := v.teamRow(name)
-	for user := range v.under(membersOf(rosterOf(name, team))) {
-		team.Members = append(team.Members, withoutEnd(user))
+	return v.TeamPage(&wire.GetTeamRequest{Name: name}).Team
+}
+
+// TeamPage returns a team's version and its next members, in order.
+func (v *View) TeamPage(req *wire.GetTeamRequest) *wire.GetTeamResponse {
+	page := &wire.GetTeamResponse{Team: v.teamRow(req.Name)}
+	members := membersOf(rosterOf(req.Name, page.Team))
+	for k := range v.between(members.text(req.After).end(), members.end()) {
+		if len(page.Team.Members) == limits.TeamMembers {
+			page.More = true
+			break
+		}
+		page.Team.Members = append(page.Team.Members, withoutEnd(k[len(members):]))
 	}
-	return team
+	return page
 }
 
 // ListTeams returns the next names in order.
@@ -96,6 +106,7 @@ func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire
 	if len(joining) > 0 || len(leaving) == 0 && len(members) > 0 {
 		t.holdBack(c.Name, members, joining, t.teamsChanged, result)
 	}
+	t.stampReplacement(c.Name)
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil
 }
@@ -108,20 +119,24 @@ func (t *txn) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, result
 	isMember := func(user string) bool { return t.isMember(c.Name, row, user) }
 	joining := slices.DeleteFunc(sortedSet(c.Add), isMember)
 	leaving := slices.DeleteFunc(sortedSet(c.Remove), func(user string) bool { return !isMember(user) })
-	if err := CheckTeamSize(int(row.GetSize()) + len(joining) - len(leaving)); err != nil {
+	if err := t.checkTeamSize(int(row.GetSize()) + len(joining) - len(leaving)); err != nil {
 		return err
 	}
 	if len(c.Add) > 0 {
 		t.holdBack(c.Name, c.Add, joining, t.teamsChanged, result)
 	}
+	t.stampChange(c.Name, row, slices.Concat(Without(c.Add, joining), Without(c.Remove, leaving)))
 	result.Version = t.moveMembers(c.Name, joining, leaving)
 	return nil
 }
 
-// CheckTeamSize refuses a team of too many members.
-func CheckTeamSize(members int) *api.Error {
-	if members > limits.TeamMembers {
-		return api.Errorf(api.CodeTooLarge, "Spread them over several teams.", "a team may have at most %d members", limits.TeamMembers)
+func (t *txn) checkTeamSize(members int) *api.Error {
+	most := limits.TeamSize
+	if !t.HasFormat(6) {
+		most = limits.TeamMembers
+	}
+	if members > most {
+		return api.Errorf(api.CodeTooLarge, "Spread them over several teams.", "a team may have at most %d members", most)
 	}
 	return nil
 }
@@ -138,6 +153,7 @@ func (t *txn) moveMembers(team string, joining, leaving []string) uint64 {
 	size := int(row.GetSize()) + len(joining) - len(leaving)
 	roster := rosterOf(team, row)
 	for _, user := range joining {
+		t.endSessionsOnReturn(team, row, user)
 		t.set(membersOf(roster).text(user), nil)
 		t.setVersion(membershipKey(user, roster), []byte{1})
 	}

@@ -60,7 +60,7 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 	case *wire.Command_SetTeam:
 		return epochOf(t.teamRow(kind.SetTeam.Name).GetVersion()) > since
 	case *wire.Command_ChangeTeam:
-		return epochOf(t.teamRow(kind.ChangeTeam.Name).GetVersion()) > since
+		return t.membersWrittenAfter(kind.ChangeTeam, since)
 	case *wire.Command_Drain, *wire.Command_SetShape, *wire.Command_SetSpeeds:
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
