@@ -26,12 +26,12 @@ import (
 )
 
 const (
-	// keysEvery is how often the keys are fetched, and so how soon a withdrawn key stops working. If
-	// the host can't be reached, the last keys are used for keysLife.
-	keysEvery = 5 * time.Minute
-	keysLife  = 3*keysEvery + time.Minute
+	// keysEvery is how often the keys are fetched. A withdrawn key stops working within
+	// five minutes even if several fetches fail. If all do, the last keys are used for keysLife.
+	keysEvery = time.Minute
+	keysLife  = 16 * time.Minute
 	// unknownKeyEvery is how often an unknown key id, which anyone can send, may cause a fetch.
-	unknownKeyEvery = 10 * time.Second
+	unknownKeyEvery = time.Second
 	keysTimeout     = 5 * time.Second
 	maxKeysBytes    = 1 << 20
 )
@@ -47,6 +47,8 @@ type keySet struct {
 	failing atomic.Bool
 	extra   *rate.Limiter
 	fetches singleflight.Group
+	// earlyFetches counts those that lookForNewKeys has begun.
+	earlyFetches atomic.Int64
 }
 
 type fetchedKeys struct {
@@ -84,14 +86,20 @@ func (k *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 	return key, err
 }
 
-// lookForNewKeys fetches the keys early. Those who come during the fetch wait for it, so that a new key works for all at once.
+// lookForNewKeys waits for a fetch that begins after this call, since an earlier one may have missed a new key. Callers share each fetch.
 func (k *keySet) lookForNewKeys(ctx context.Context) {
-	_, _, _ = k.fetches.Do("", func() (any, error) {
-		if k.extra.Allow() {
+	before := k.earlyFetches.Load()
+	for {
+		number, _, _ := k.fetches.Do("", func() (any, error) {
+			time.Sleep(k.extra.Reserve().Delay())
+			number := k.earlyFetches.Add(1)
 			k.refresh(context.WithoutCancel(ctx))
+			return number, nil
+		})
+		if number.(int64) > before || k.failing.Load() {
+			return
 		}
-		return nil, nil
-	})
+	}
 }
 
 // fresh returns the keys, or nil if they are too old to trust.
@@ -190,7 +198,13 @@ func (k *keySet) usable(ctx context.Context, published []json.RawMessage) (keys 
 	keys = &fetchedKeys{byFingerprint: map[string]any{}}
 	storage := jwkset.NewMemoryStorage()
 	add := func(raw json.RawMessage) error {
-		key, err := jwkset.NewJWKFromRawJSON(raw, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		var fields jwkset.JWKMarshal
+		if err := json.Unmarshal(raw, &fields); err != nil {
+			return err
+		}
+		// Spur uses no certificate, and some providers encode their thumbprints wrongly.
+		fields.X5C, fields.X5T, fields.X5TS256, fields.X5U = nil, "", "", ""
+		key, err := jwkset.NewJWKFromMarshal(fields, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
 		if err != nil || !forSignatures(key.Marshal()) {
 			return err
 		}

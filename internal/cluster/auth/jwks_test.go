@@ -57,7 +57,8 @@ func TestKeysOutlastAShortOutageOnly(t *testing.T) {
 func TestWhichAnswersWithdrawAKey(t *testing.T) {
 	for answer, kept := range map[string]bool{
 		`{}`: true, `null`: true, `{"keys": null}`: true, `{"message": "down for maintenance"}`: true, `<html>`: true,
-		keyWith(`, "use": "sig", "key_ops": ["verify"]`): true,
+		keyWith(`, "use": "sig", "key_ops": ["verify"]`):                        true,
+		keyWith(`, "x5t": "QUJDRA", "x5t#S256": "QUJDRA", "x5c": ["QUJDRA=="]`): true,
 		`{"keys": []}`: false, keyWith(`, "use": "enc"`): false, keyWith(`, "key_ops": ["encrypt"]`): false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -79,4 +80,26 @@ func TestWhichAnswersWithdrawAKey(t *testing.T) {
 func TestKeysComeOnlyFromWhereNoOneCanChangeThem(t *testing.T) {
 	require.False(t, private("http://keys.example/jwks"))
 	require.True(t, private("https://keys.example/jwks"))
+}
+
+func TestANewKeyWorksAtOnceAndAWithdrawnOneStopsDespiteFailedFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := &keyHost{}
+		host.body.Store(`{"keys": []}`)
+		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
+		find := func() error {
+			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
+			return err
+		}
+		require.Error(t, find())
+		host.body.Store(keyWith(""))
+		require.NoError(t, find())
+
+		host.body.Store(`{"keys": []}`)
+		host.down.Store(true)
+		time.Sleep(3*time.Minute + time.Second)
+		host.down.Store(false)
+		time.Sleep(90 * time.Second)
+		require.Error(t, find())
+	})
 }
