@@ -97,7 +97,7 @@ func saveLogin(cmd *cobra.Command, next login.Login) error {
 		return err
 	}
 	if last, had := saved.Find(next.Server); had && last != next {
-		if err := revokeLogin(cmd.Context(), last); err != nil {
+		if err := revokeLogin(cmd, last); err != nil {
 			notef(cmd.ErrOrStderr(), "the last login's token couldn't be revoked: %v", err)
 		}
 	}
@@ -105,13 +105,18 @@ func saveLogin(cmd *cobra.Command, next login.Login) error {
 	return nil
 }
 
-// revokeLogin succeeds too if the server refuses the token already.
-func revokeLogin(ctx context.Context, ended login.Login) error {
+// revokeLogin succeeds too if the server refuses the token already, or didn't make it.
+func revokeLogin(cmd *cobra.Command, ended login.Login) error {
+	isJWT := strings.Count(ended.Token, ".") == 2
+	if isJWT {
+		notef(cmd.ErrOrStderr(), "a JWT can't be revoked, so other copies of that login's work until it expires")
+		return nil
+	}
 	c, err := client.New(client.Config{Server: ended.Server, Token: ended.Token})
 	if err != nil {
 		return err
 	}
-	err = c.RevokeOwnToken(ctx)
+	err = c.RevokeOwnToken(cmd.Context())
 	if api.HasCode(err, api.CodeUnauthenticated) {
 		return nil
 	}
@@ -130,7 +135,7 @@ func logoutCommand() *cobra.Command {
 			if !found {
 				return &api.Error{Message: "there is no such login", Hint: "Give the URL that you gave to 'spur login'."}
 			}
-			if err := revokeLogin(cmd.Context(), ended); err != nil {
+			if err := revokeLogin(cmd, ended); err != nil {
 				return err
 			}
 			if err := login.Save(login.Login{Server: ended.Server}); err != nil {

@@ -75,7 +75,7 @@ func (f *identityFlags) check() error {
 	if f.jwt.KeysURL != "" && (!f.provider.IsIssuer(f.jwt.Issuer) || f.jwt.UserClaim != "sub") {
 		return errors.New("with --sign-in, --jwt-issuer must be --sign-in-url and --jwt-user-claim must be sub, or two people could have one id")
 	}
-	if _, err := secret.Token(f.clientSecretFile); err != nil {
+	if _, err := secret.Password(f.clientSecretFile); err != nil {
 		return fmt.Errorf("--client-secret-file: %w", err)
 	}
 	return nil
@@ -97,7 +97,7 @@ func (f *identityFlags) configure(ctx context.Context, p *process, cfg *gateway.
 		return err
 	}
 	if f.provider.Kind != "" {
-		clientSecret, err := secret.FollowToken(f.clientSecretFile)
+		clientSecret, err := secret.FollowPassword(f.clientSecretFile)
 		if err != nil {
 			return err
 		}

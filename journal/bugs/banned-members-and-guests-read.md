@@ -8,6 +8,6 @@
 
 **Fix.** GitLab's readers must be billable, and identities come from all rows. At GitHub, an internal repository's own list tells guests apart, and a hashed login marks a suspended user. No real GitHub or GitLab was tried.
 
-**Test.** `TestASurveyAdmitsExactlyThoseWhoCanRead` has guests and suspended users. For bans and SAML there are only the tester's scripts.
+**Test.** `TestASurveyAdmitsExactlyThoseWhoCanRead` has guests and suspended users. The others have `TestAMemberWhomAGroupHasBannedReadsNothing` and `TestGroupSAMLLinksAGuestWhoseRoleIsInASubgroup`.
 
 **Cost.** One more listing for each top-level group, and at least one for each organisation with internal repositories and no base permission.

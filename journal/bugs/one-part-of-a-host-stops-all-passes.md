@@ -6,8 +6,8 @@
 
 **Cause.** A 404 counted as a deletion, and any change of a total as an error.
 
-**Fix.** A part has gone only if a later listing lacks it. A named organisation is a part, except for a GitHub App. Totals may grow, and teams are paged to the end.
+**Fix.** A part has gone only if a later listing lacks it. A named organisation is a part, also one in which a GitHub App is no longer installed. Totals may grow, and teams are paged to the end.
 
-**Test.** `TestAProxys404StripsNoReader`, `TestADeletedOrganisationStopsNoRemovalElsewhere`, `TestAHostThatGrowsDuringEachListingFailsNoPass`, `TestAWrongCountOfATeamFailsNoPass`.
+**Test.** `TestAProxys404StripsNoReader`, `TestADeletedOrganisationStopsNoRemovalElsewhere`, `TestAnOrganisationThatAnAppHasLostIsOnlyAPartThatFails`, `TestAHostThatGrowsDuringEachListingFailsNoPass`, `TestAWrongCountOfATeamFailsNoPass`.
 
 **Cost.** One more request for each listing of a Gitea team.

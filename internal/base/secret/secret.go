@@ -5,6 +5,7 @@
 package secret
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -73,13 +74,32 @@ func Token(path string) (string, error) {
 
 // FollowToken returns a function that gives a file's first token as it is then. While the file is
 // empty or unreadable, as when it is being replaced, that is the last one read. It is safe for concurrent use.
-func FollowToken(path string) (func() string, error) {
-	last, err := Token(path)
+func FollowToken(path string) (func() string, error) { return follow(path, Token) }
+
+// Password is Token for a secret that someone else has chosen. If all lines begin with #, it is the one that has no space after that.
+func Password(path string) (string, error) {
+	token, noToken := Token(path)
+	if !errors.Is(noToken, ErrNoToken) {
+		return token, noToken
+	}
+	all, err := Lines(path)
+	all = slices.DeleteFunc(all, func(line string) bool { return line == "#" || strings.HasPrefix(line, "# ") })
+	if len(all) != 1 {
+		return "", cmp.Or(err, noToken)
+	}
+	return all[0], nil
+}
+
+// FollowPassword is to Password as FollowToken is to Token.
+func FollowPassword(path string) (func() string, error) { return follow(path, Password) }
+
+func follow(path string, read func(path string) (string, error)) (func() string, error) {
+	last, err := read(path)
 	var mu sync.Mutex
 	return func() string {
 		mu.Lock()
 		defer mu.Unlock()
-		if token, err := Token(path); err == nil {
+		if token, err := read(path); err == nil {
 			last = token
 		}
 		return last

@@ -3,16 +3,18 @@ package forge
 import (
 	"context"
 	"crypto/rsa"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 const (
@@ -48,11 +50,11 @@ func NewAppAccount(id int64, keyFile string) (*Account, error) {
 
 // key reads the file each time, so that it can be replaced.
 func (a *app) key() (*rsa.PrivateKey, error) {
-	text, err := os.ReadFile(a.keyFile)
+	text, err := secret.Read(a.keyFile)
 	if err != nil {
 		return nil, err
 	}
-	key, err := jwt.ParseRSAPrivateKeyFromPEM(text)
+	key, err := jwt.ParseRSAPrivateKeyFromPEM([]byte(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s doesn't hold a GitHub App's private key, in PEM", a.keyFile)
 	}
@@ -90,10 +92,13 @@ func (o *Org) tokenOfInstallation(ctx context.Context, owner string) (_ string, 
 	return token.Token, err
 }
 
+// errNotInstalled is also all that an App learns of an organisation that has been deleted.
+var errNotInstalled = errors.New("the App isn't installed")
+
 func (o *Org) renewInstallation(ctx context.Context, owner string) (token installationToken, _ error) {
 	installation, _, err := get[identified](ctx, o.asApp(), "orgs/"+url.PathEscape(owner)+"/installation")
 	if hasStatus(err, http.StatusNotFound) {
-		return token, fmt.Errorf("the App isn't installed in %s", owner)
+		return token, fmt.Errorf("%w in %s", errNotInstalled, owner)
 	}
 	if err != nil {
 		return token, err

@@ -118,6 +118,8 @@ type Rank struct {
 	isAdmin bool
 	// owners are the organisations to read at GitHub, and at GitLab the top-level groups that may ban members.
 	owners []string
+	// uninstalled are those of GitHub's for which an App gets no token.
+	uninstalled []string
 }
 
 // surveyor is what differs between the kinds of host.

@@ -95,7 +95,11 @@ func (g gitHubSurveyor) rank(ctx context.Context) (rank Rank, _ error) {
 	}
 	for _, owner := range rank.owners {
 		// The survey makes one that has been deleted a part that has failed.
-		if err := g.checkOwner(ctx, owner); err != nil && !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)) {
+		err := g.checkOwner(ctx, owner)
+		switch {
+		case errors.Is(err, errNotInstalled):
+			rank.uninstalled = append(rank.uninstalled, owner)
+		case err != nil && !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)):
 			return rank, err
 		}
 	}
@@ -129,12 +133,23 @@ func (g gitHubSurveyor) checkOwner(ctx context.Context, owner string) error {
 
 func (g gitHubSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
 	subjects := map[int64]string{}
+	var reachable string
 	for _, owner := range rank.owners {
-		if err := g.readOrg(ctx, owner, subjects, found); err != nil {
+		var err error
+		if slices.Contains(rank.uninstalled, owner) {
+			err = found.fail(OwnerPart(owner), fmt.Errorf("%w in %s", errNotInstalled, owner))
+		} else {
+			reachable = owner
+			err = g.readOrg(ctx, owner, subjects, found)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", owner, err)
 		}
 	}
-	accounts, err := g.listAccounts(ctx, rank, found)
+	if reachable == "" {
+		return found.Failed[OwnerPart(rank.owners[0])]
+	}
+	accounts, err := g.listAccounts(ctx, reachable, found)
 	for _, id := range accounts {
 		found.Accounts[id] = subjects[id]
 	}
@@ -142,9 +157,9 @@ func (g gitHubSurveyor) survey(ctx context.Context, rank Rank, found *findings) 
 }
 
 // listAccounts returns a server's users who aren't suspended. On GitHub's cloud, which anyone can join, it returns the members and collaborators.
-func (g gitHubSurveyor) listAccounts(ctx context.Context, rank Rank, found *findings) (ids []int64, _ error) {
+func (g gitHubSurveyor) listAccounts(ctx context.Context, anyOwner string, found *findings) (ids []int64, _ error) {
 	if !isGitHubCloud(g.orgs[0].root) {
-		users, err := readTop[gitHubEdge](ctx, g.graph(rank.owners[0]), serverUsers)
+		users, err := readTop[gitHubEdge](ctx, g.graph(anyOwner), serverUsers)
 		return idsAt(slices.DeleteFunc(users, func(user gitHubEdge) bool { return user.Node.Suspended != nil })), err
 	}
 	found.AccountsAreGrantees = true
