@@ -65,6 +65,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A session returned with its account](session-returns-with-its-account.md)
 - [Changes of one team overtook each other](joins-overtook-each-other.md)
 - [The roster held 200,000 people](roster-held-too-few.md)
+- [A provider's keys came late, left late, or were skipped](keys-came-late-and-left-late.md)
+- [Secrets that Spur didn't make were mishandled](secrets-of-others-were-misread.md)
+- [Outages showed internal addresses](outages-showed-addresses.md)
+- [The audit log had gaps](audit-log-had-gaps.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -22,6 +22,8 @@ type Entry struct {
 
 	User  string `json:"user,omitempty"`
 	Admin bool   `json:"admin,omitempty"`
+	// Pushes says that the caller's token can only push.
+	Pushes bool `json:"-"`
 	// TokenID is the hash of the caller's token, JWT or cookie. The admin token's is left out, since it seals sessions.
 	TokenID string `json:"token_id,omitempty"`
 	Address string `json:"address"`
@@ -125,7 +127,7 @@ func (l *Log) append(entry *Entry, line []byte) error {
 	}
 	l.shares.follow(l.path)
 	if !entry.Admin {
-		l.shares.add(Caller{entry.User, entry.Address}, written)
+		l.shares.add(Caller{entry.User, entry.Address, entry.Pushes}, written)
 	}
 	return cmp.Or(err, file.Close())
 }

@@ -9,8 +9,11 @@ import (
 
 const (
 	// A caller's lines may take one part in freeParts of the space that is still free. So one caller gets a fifth
-	// of an empty disk, and each further one less. All callers without a token together may take as much as is free.
+	// of an empty disk, and each further one less.
 	freeParts = 4
+	// All callers without a token together may take as much as stays free, and each address one part
+	// in strangersParts of what is left of that. So it takes about a hundred floods to shut out the rest.
+	strangersParts = 16
 	// leastShare is a few lines. It spares most requests a look at the disk, and on a full disk they learn of that.
 	leastShare = 32 << 10
 	// countedCallersBytes holds the counts of some 100,000 callers. Those who have been silent longest are forgotten.
@@ -18,11 +21,15 @@ const (
 )
 
 // Caller is whose lines count together: a user's, or without a name those from one address.
-type Caller struct{ User, Address string }
+type Caller struct {
+	User, Address string
+	// Pushes sets a token that can only push apart from a user of its name.
+	Pushes bool
+}
 
 func (c Caller) key() Caller {
 	if c.User != "" {
-		return Caller{User: c.User}
+		c.Address = ""
 	}
 	return c
 }
@@ -59,8 +66,8 @@ func (s *shares) follow(path string) {
 func (l *Log) SharesTaken(who Caller) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	taken := l.shares.of(who)
-	if taken < leastShare {
+	isAmongBusyStrangers := who.User == "" && l.shares.anonymous >= leastShare
+	if l.shares.of(who) < leastShare && !isAmongBusyStrangers {
 		return 0
 	}
 	l.shares.follow(l.path)
@@ -68,15 +75,17 @@ func (l *Log) SharesTaken(who Caller) float64 {
 	if err != nil {
 		return 0 // The line's write will fail too, and say why.
 	}
-	return float64(l.shares.of(who)) / float64(max(leastShare, free/freeParts))
+	taken := float64(l.shares.of(who))
+	if who.User != "" {
+		return taken / float64(max(leastShare, free/freeParts))
+	}
+	alone := taken / float64(max(leastShare, (free-l.shares.anonymous)/strangersParts))
+	together := float64(l.shares.anonymous) / float64(max(leastShare, free))
+	return max(alone, together)
 }
 
-// of returns the bytes that count against a caller's share.
 func (s *shares) of(who Caller) int64 {
 	taken, _ := s.byCaller.Get(who.key())
-	if who.User == "" {
-		return max(taken, s.anonymous/freeParts)
-	}
 	return taken
 }
 

@@ -29,3 +29,25 @@ func TestAnyNumberOfAddressesLeaveRoomForUsers(t *testing.T) {
 	require.InEpsilon(t, disk/2, size(), 0.02)
 	require.Zero(t, log.SharesTaken(Caller{User: "ann", Address: "1"}))
 }
+
+func TestFloodsShutOutNoOtherStrangerAndNoNamesake(t *testing.T) {
+	const disk = 8 << 20
+	log, err := Open(filepath.Join(t.TempDir(), "audit"))
+	require.NoError(t, err)
+	log.FreeBytes = func() (int64, error) {
+		file, err := os.Stat(log.path)
+		require.NoError(t, err)
+		return disk - file.Size(), nil
+	}
+	flood := func(who Caller) {
+		for log.SharesTaken(who) < 1 {
+			require.NoError(t, log.Write(&Entry{User: who.User, Pushes: who.Pushes, Address: who.Address, Detail: Detail{Query: strings.Repeat("q", 4000)}}))
+		}
+	}
+	flood(Caller{User: "ci", Pushes: true})
+	for i := range 15 {
+		flood(Caller{Address: fmt.Sprint(i)})
+	}
+	require.Less(t, log.SharesTaken(Caller{Address: "another"}), 1.0)
+	require.Zero(t, log.SharesTaken(Caller{User: "ci"}))
+}

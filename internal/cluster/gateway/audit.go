@@ -32,34 +32,44 @@ type action struct {
 
 // actions has the routes of which every request is recorded. Of the others, only a 401 or a 403 is.
 var actions = map[string]action{
-	"GET /api/v1/search":             {"search", true},
-	"POST /api/v1/search":            {"search", true},
-	"GET /api/v1/export":             {"export", true},
-	"POST /api/v1/export":            {"export", true},
-	"GET /api/v1/count":              {"count", true},
-	"POST /api/v1/count":             {"count", true},
-	"GET /api/v1/file":               {"read_file", true},
-	"GET /api/v1/tree":               {"list_folder", true},
-	"GET /api/v1/outline":            {"outline", true},
-	"GET /api/v1/definitions":        {"definitions", true},
-	"GET /api/v1/readable":           {"list_repos", true},
-	"GET /api/v1/refs":               {"list_refs", true},
-	"POST /api/v1/session":           {"sign_in", true},
-	"POST /api/v1/tokens":            {"create_token", true},
-	"POST /api/v1/me/tokens":         {"create_token", true},
-	"POST /oauth/token":              {"create_token", true},
-	"DELETE /api/v1/me/tokens":       {"revoke_tokens", false},
-	"DELETE /api/v1/session":         {"sign_out", false},
-	"DELETE /api/v1/tokens":          {"revoke_tokens", false},
-	"PUT /api/v1/repos/{name...}":    {"set_repo", false},
-	"PATCH /api/v1/repos/{name...}":  {"set_repo", false},
-	"DELETE /api/v1/repos/{name...}": {"delete_repo", false},
-	"PUT /api/v1/teams/{name...}":    {"set_team", false},
-	"PATCH /api/v1/teams/{name...}":  {"set_team", false},
-	"DELETE /api/v1/permissions":     {"reset_permissions", false},
-	// Clients read a repository's settings before they remove a reader, so this must work while the log doesn't.
-	"GET /api/v1/repos/{name...}": {"show_repo", false},
+	"GET /api/v1/search":                 {"search", true},
+	"POST /api/v1/search":                {"search", true},
+	"GET /api/v1/export":                 {"export", true},
+	"POST /api/v1/export":                {"export", true},
+	"GET /api/v1/count":                  {"count", true},
+	"POST /api/v1/count":                 {"count", true},
+	"GET /api/v1/file":                   {"read_file", true},
+	"GET /api/v1/tree":                   {"list_folder", true},
+	"GET /api/v1/outline":                {"outline", true},
+	"GET /api/v1/definitions":            {"definitions", true},
+	"GET /api/v1/readable":               {"list_repos", true},
+	"GET /api/v1/refs":                   {"list_refs", true},
+	"POST /api/v1/session":               {"sign_in", true},
+	"POST /api/v1/tokens":                {"create_token", true},
+	"POST /api/v1/me/tokens":             {"create_token", true},
+	"POST /oauth/token":                  {"create_token", true},
+	"DELETE /api/v1/me/tokens":           {"revoke_tokens", false},
+	"DELETE /api/v1/session":             {"sign_out", false},
+	"DELETE /api/v1/tokens":              {"revoke_tokens", false},
+	"PUT /api/v1/repos/{name...}":        {"set_repo", false},
+	"PATCH /api/v1/repos/{name...}":      {"set_repo", false},
+	"DELETE /api/v1/repos/{name...}":     {"delete_repo", false},
+	"PUT /api/v1/teams/{name...}":        {"set_team", false},
+	"PATCH /api/v1/teams/{name...}":      {"set_team", false},
+	"PATCH /api/v1/cluster":              {"resize", false},
+	"POST /api/v1/cluster/weights":       {"weigh", false},
+	"POST /api/v1/machines/{name}/drain": {"drain", false},
+	"POST /api/v1/upgrade/finish":        {"finish_upgrade", false},
+	"POST /api/v1/etcd/move":             {"move_etcd", false},
+	"DELETE /api/v1/permissions":         {"reset_permissions", false},
+	"GET /api/v1/repos/{name...}":        showRepo,
 }
+
+var (
+	showRepo = action{"show_repo", true}
+	// takeOver is a push that may replace a repository's source.
+	takeOver = action{"take_over", false}
+)
 
 // trail is a request's part in the audit log.
 //
@@ -72,6 +82,8 @@ type trail struct {
 	// log is nil if the gateway keeps none.
 	log    *audit.Log
 	action action
+	// newToken is the hash of the token or the session that the request has made, if any.
+	newToken []byte
 	// begun says that the request has had a line, and whole that it needs no other.
 	begun, whole bool
 }
@@ -82,7 +94,8 @@ const outcomeBegun = "begun"
 func (c *call) auditEntry(status int, outcome string) *audit.Entry {
 	entry := &audit.Entry{
 		Time: time.Now().UTC(), Request: c.id, Action: c.trail.action.name, Status: status, Outcome: outcome,
-		User: c.who.User, Admin: c.who.Role == auth.Admin, Address: c.who.Address, MCP: c.outer != nil, Detail: c.trail.Detail,
+		User: c.who.User, Admin: c.who.Role == auth.Admin, Pushes: c.who.Role == auth.Pusher,
+		Address: c.who.Address, MCP: c.outer != nil, Detail: c.trail.Detail,
 	}
 	if c.who.Token != (auth.TokenHash{}) && c.who.Proof != auth.ByAdminToken && c.who.Role != auth.Unknown {
 		entry.TokenID = hex.EncodeToString(c.who.Token[:])
@@ -128,6 +141,10 @@ func (c *call) recordDisclosure(outcome string) error {
 		return nil
 	}
 	if err := c.trail.log.Write(c.auditEntry(http.StatusOK, outcome)); err != nil {
+		// Clients read a repository's settings before they push or remove a reader, so that must work while the log doesn't.
+		if c.trail.action == showRepo && c.who.Writes() {
+			return nil
+		}
 		// The answer's headers may hold a cookie or a commit.
 		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return !slices.Contains(commonHeaders, name) })
 		return fmt.Errorf("%w: %w", api.Errorf(api.CodeUnavailable, "Tell Spur's admin.", "the audit log can't be written"), err)
@@ -168,6 +185,17 @@ func (t *trail) found(results int) { t.Results = new(int64(results)) }
 
 func (t *trail) made(row *wire.AddToken) {
 	t.Token = &audit.Token{ID: hex.EncodeToString(row.Hash), User: row.User, Push: row.PushOwners}
+	t.newToken = row.Hash
+}
+
+// takeTokenBack ends a token that was made for a request which then failed, as when its line couldn't be written.
+func (s *Server) takeTokenBack(c *call) {
+	if c.trail.newToken == nil || !c.changed || c.written {
+		return
+	}
+	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: c.trail.newToken}}}); err != nil {
+		s.cfg.Log.Warn("a token that nobody was given stays until it expires", "request", c.id, "error", err)
+	}
 }
 
 // noteAccess returns a step for writeAfter, which notes who reads a repository before and after a change.

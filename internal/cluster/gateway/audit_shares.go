@@ -17,7 +17,7 @@ func (c *call) checkAuditShare() error {
 	if c.trail.action.name == "revoke_tokens" {
 		allowed = 1.5 // The share may have been taken by whoever stole the token.
 	}
-	if c.trail.log.SharesTaken(audit.Caller{User: c.who.User, Address: c.who.Address}) < allowed {
+	if c.trail.log.SharesTaken(audit.Caller{User: c.who.User, Address: c.who.Address, Pushes: c.who.Role == auth.Pusher}) < allowed {
 		return nil
 	}
 	refusal := api.Errorf(api.CodeRateLimited, "Ask Spur's admin to rotate the audit log, or to free some of its disk.", "your requests have taken their share of the audit log")

@@ -17,6 +17,11 @@ func (s *Server) authorize(c *call, route route) (err error) {
 	if c.who.OnlyMCP && !atMCP && c.outer == nil {
 		return auth.ErrOnlyMCP()
 	}
+	// The tools pass on only a bearer token, so they would answer as to nobody.
+	if atMCP && c.who.Proof == auth.ByCookie {
+		c.who.Proof = auth.NoProof // The session is good, so the refusal must not clear its cookie.
+		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "/mcp takes a bearer token, and no cookie")
+	}
 	// Only a 401 makes an agent offer its user a sign-in.
 	needsUser := allowed == readers && s.cfg.RequireSignIn || atMCP && s.grants != nil
 	if needsUser && c.who.Role == auth.Anonymous {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -187,6 +188,8 @@ func (c *call) refusalOf(err error) *api.Error {
 		return &api.Error{Code: api.CodeUnavailable, Message: refusal.Message, Hint: refusal.Hint, RetryAfter: leaseRetryAfter}
 	case isRefusal && refusal.Code == wire.CodeNoRoom:
 		return &api.Error{Code: api.CodeTooLarge, Message: refusal.Message, Hint: refusal.Hint, RetryAfter: time.Minute}
+	case isRefusal && refusal.Code == api.CodeUnavailable && c.who.Role != auth.Admin:
+		return c.withoutCause(*refusal)
 	case isRefusal:
 		return refusal
 	}
@@ -196,6 +199,15 @@ func (c *call) refusalOf(err error) *api.Error {
 	}
 	return api.Errorf(api.CodeUnavailable, hint,
 		"a part of the cluster isn't answering; the gateway's log has the cause, under request %s", c.id)
+}
+
+// withoutCause keeps of an outage only what has failed. Its cause follows a colon, as in any wrapped error, and may
+// hold addresses and paths. It may come from another process, so only its text is left to go by.
+func (c *call) withoutCause(outage api.Error) *api.Error {
+	if what, _, hasCause := strings.Cut(outage.Message, ": "); hasCause {
+		outage.Message = what + "; the gateway's log has the cause, under request " + c.id
+	}
+	return &outage
 }
 
 // finish answers with err, if there is one, and returns the request's outcome. If the answer has begun, it breaks the connection off.

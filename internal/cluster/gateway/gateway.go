@@ -305,7 +305,11 @@ func (s *Server) handle(c *call, route route) error {
 	if err := c.checkParams(route); err != nil {
 		return err
 	}
-	return route.handle(s, c)
+	err := route.handle(s, c)
+	if err != nil {
+		s.takeTokenBack(c)
+	}
+	return err
 }
 
 // nothing is the answer to a probe.

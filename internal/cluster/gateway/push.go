@@ -25,7 +25,7 @@ func (s *Server) push(c *call) error {
 	}
 	sender := ingest.Sender{
 		Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash, Pass: pass,
-		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings,
+		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings, OnHeader: c.noteTakeOver,
 	}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
@@ -33,6 +33,14 @@ func (s *Server) push(c *call) error {
 	}
 	c.changed = true
 	return c.answer(answer)
+}
+
+// noteTakeOver gives a line in the audit log to a push that may hand a repository's readers to another source.
+func (c *call) noteTakeOver(header *api.PushHeader) {
+	if header.TakeOver {
+		c.r.SetPathValue("name", header.Repo)
+		c.trail.action = takeOver
+	}
 }
 
 // firstSettings takes the settings of a push's header. The audit log then has the push as the PUT that it stands for.

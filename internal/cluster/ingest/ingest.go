@@ -104,8 +104,8 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return nil, err
 	} else if err != nil {
-		// A pusher may see the cause, which comes from before the Accept: the catalog's errors are refusals.
-		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Check the object store, and send the push again.", "%v", err)
+		// The cause comes from before the Accept: the catalog's errors are refusals.
+		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Check the object store, and send the push again.", "the push can't be stored: %v", err)
 	}
 	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
 	if wait {
@@ -135,6 +135,9 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 	header, err := in.peekHeader(ctx, who, sent)
 	if err != nil {
 		return nil, nil, err
+	}
+	if sender.OnHeader != nil {
+		sender.OnHeader(header)
 	}
 	if err := sender.Owners.Check(header.Repo); err != nil {
 		return nil, nil, err

@@ -19,6 +19,8 @@ type Sender struct {
 	Confirm func() error
 	// Settings checks those of a header, and returns them as the catalog takes them. It must be set if a header may have any.
 	Settings func(*api.PushHeader) (*wire.SetRepo, error)
+	// OnHeader, if set, is told the push's header before that is judged.
+	OnHeader func(*api.PushHeader)
 	// refills marks the gateway's own push of a damaged repository.
 	refills bool
 }
