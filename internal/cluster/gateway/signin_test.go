@@ -215,6 +215,8 @@ func TestOnlyThoseOnTheRosterGetIn(t *testing.T) {
 	c.ok(root, "PATCH teams/host/accounts", `{"add": ["host:17"]}`)
 	c.ok(token, "GET repos/o/r", "")
 	c.refused(api.CodeUnauthenticated, "", "GET session", "", signedOut...)
+	c.refused(api.CodeUnauthenticated, "", "GET session", "", session...)
+	session = c.signInAtProvider()
 	c.ok("", "GET session", "", session...)
 	c.ok(root, "DELETE tokens", `{"user": "host:17"}`)
 	c.refused(api.CodeUnauthenticated, "", "GET session", "", session...)
