@@ -8,6 +8,6 @@
 
 **Fix.** `awaitRemovals` holds commits until a survey has seen the repository as it is. `granter` waits for a later fetch, and admits only complete accounts. A repository that can't be fetched gets a team of its earlier readers, so that it keeps no newcomer from the rest.
 
-**Test.** `TestANewReaderNeverFindsWhatWasRemovedBeforeTheyCame`, `TestACommitAfterAClosingReachesNoFormerReader`, `TestAnAccountIsNotAdmittedWhileAWriteOfItsRightsFails`, `TestARepositoryThatCannotBeFetchedKeepsOnlyItsEarlierReaders`.
+**Test.** `TestANewReaderNeverFindsWhatWasRemovedBeforeTheyCame`, `TestACommitAfterAClosingReachesNoFormerReader`, `TestAnAccountIsNotAdmittedWhileAWriteOfItsRightsFails`, `TestARepositoryThatCannotBeFetchedKeepsOnlyItsEarlierReaders`, and the seeded `TestInARandomLifeNobodyFindsACommitThatTheyCouldNeverClone`.
 
 **Cost.** Grants cost a fetch of all that they open, and under `--once` a second survey. After a start, commits to repositories with copied readers wait for the first survey.

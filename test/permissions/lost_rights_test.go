@@ -3,9 +3,12 @@
 package permissions_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
 )
 
 // No team has these private repositories, so no listing gives the token away.
@@ -35,4 +38,20 @@ func TestAGiteaTokenThatLosesARightDeletesNothing(t *testing.T) {
 	g.do("DELETE /repos/ann/secret", nil)
 	s.once()
 	s.awaitFound(s.AdminToken, "ann/open")
+}
+
+// A token that can only push could write such an origin in earlier releases.
+func TestAStoredForgeryOfAnIDGetsNoFiles(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	mirrored, err := c.s.admin.Repo(t.Context(), "acme/api")
+	require.NoError(t, err)
+	forged := api.Origin{Place: strings.Replace(mirrored.Origin.Place, "acme/api", "boss/pay", 1), HostID: "3", Sync: mirrored.Origin.Sync, Runner: mirrored.Origin.Runner}
+	_, err = c.s.admin.CreateRepo(t.Context(), "acme/wiki", api.RepoSettings{Readers: []string{api.SignedIn}, Origin: &forged})
+	require.NoError(t, err)
+	c.addRepo("boss/pay", true)
+	c.commit("boss/pay", "salaries")
+	out := c.s.tryOnce()
+	require.False(t, c.s.finds(c.ann, "salaries"))
+	require.Contains(t, out.Stderr, "has none of its history")
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,7 +112,11 @@ func (s *spur) keepSyncing(more ...string) {
 	before := s.lease().CopiedAt
 	running := s.shop.Spawn("sync", s.syncArgs("sync", append(more, "--every=500ms")...)...)
 	s.t.Cleanup(func() { running.Stop() })
-	harness.Eventually(s.t, "the first pass", func(context.Context) error { return unless(s.lease().CopiedAt.After(before)) })
+	s.awaitPassAfter(before)
+}
+
+func (s *spur) awaitPassAfter(before time.Time) {
+	harness.Eventually(s.t, "a pass", func(context.Context) error { return unless(s.lease().CopiedAt.After(before)) })
 }
 
 func TestACommitAfterAClosingReachesNoFormerReader(t *testing.T) {

@@ -69,7 +69,11 @@ func requireOwnOrigin(f *facts) action {
 		return nil
 	}
 	// A sync's only copy has been renamed by the admin. Its history may have been rewritten since.
-	if f.repo.Origin.Sync != "" && !f.target.hasCopies {
+	// So that isn't asked for if nobody would gain, if requireSameRepository will ask, or if the origin has more than an id that is easy to guess.
+	_, isJudgedLater := f.doubts()
+	hasItsCreation := f.origin.Created != 0 && f.origin.Created == f.repo.Origin.Created
+	needsNoHistory := !gitpush.IsShared(f.repo) || isJudgedLater || hasItsCreation
+	if f.repo.Origin.Sync != "" && !f.target.hasCopies && needsNoHistory {
 		return nil
 	}
 	last := gitpush.LastCommit(f.repo)
