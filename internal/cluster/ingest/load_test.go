@@ -254,7 +254,7 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 	for _, files := range []int{1, 400, 4000} { // In a group, alone, and streamed.
 		_, err := c.Push(t.Context(), Sender{}, body(full("c1"), bulk("v", files, 8000)...), "", false)
 		require.Equal(t, api.CodeUnavailable, outcome(err))
-		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
+		require.EqualError(t, err, "the push can't be stored: the object store didn't take the push: the disk is full")
 	}
 	require.Empty(t, c.accepts)
 	c.requireAllGivenBack()
