@@ -11,6 +11,9 @@ Segments have version 5, so each replica indexes its stored text again. The new 
 
 **Rejected.** Keeping both releases' rules, and switching at `spur upgrade finish`, would keep twins alike throughout. It takes two lexers, and two sets of definitions in each segment.
 
-**Tests.** `TestADigitSeparatorHidesNoDefinition`, `testdata/shell.txt`, and `TestVersion4sDefinitionsAreCorrectedWithNoPush` on a folder of the earlier format.
+**What the first fix broke.** A model that tested it found two faults. A shell's globals ranked as definitions at once, so a cursor of the earlier release passed over 15 of 40 files. They now count only for searches that begin after `spur upgrade finish`.
+And a value such as `${line%% #*}` had no end, which hid every later function. No sign within those braces opens anything now.
 
-**Cost.** A replica doesn't answer while it is indexed again. While both releases run, twins may rank a corrected file differently, so a cursor that passes between them may repeat or skip it.
+**Tests.** `TestAShellsGlobalsRankAsTheyDidUntilTheUpgradeIsFinished`, `TestADigitSeparatorHidesNoDefinition`, `testdata/shell.txt`, and `TestVersion4sDefinitionsAreCorrectedWithNoPush` on a folder of the earlier format.
+
+**Cost.** A replica doesn't answer while it is indexed again. While both releases run, twins still differ on a file that the earlier lexer misread, such as one with `0xdead'beef`. A cursor that passes between them may repeat or skip that file, if it defines the name that is sought.

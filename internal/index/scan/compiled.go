@@ -50,6 +50,7 @@ type compiled struct {
 	// spansLines means that some term that gives lines needs the whole text: a Multiline one, or uses:.
 	spansLines  bool
 	hasUses     bool
+	rules       rank.Rules
 	hasSymbol   bool
 	hasWeakPath bool
 }
@@ -90,7 +91,7 @@ func compile(view *wire.View) (*compiled, error) {
 		return nil, err
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
-	c.ranking = rank.For(q, key.rules)
+	c.rules, c.ranking = key.rules, rank.For(q, key.rules)
 	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c) })
 	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 	for term := range c.wholePassage() + 1 {

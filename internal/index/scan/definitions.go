@@ -41,6 +41,16 @@ func (t *symbolTruth) settle(grammar symbols.Grammar, holds bool) {
 	}
 }
 
+// counting returns the definitions that count by the query's rules. The release before knew no shell's globals,
+// and its replicas and its cursors must meet the same order here.
+func (c *compiled) counting(all []segment.Definition) []segment.Definition {
+	isGlobalOfShell := func(d segment.Definition) bool { return d.Grammar == symbols.Shell && d.Kind == symbols.Variable }
+	if c.rules != rank.Format5 || !slices.ContainsFunc(all, isGlobalOfShell) {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), isGlobalOfShell)
+}
+
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }
 
 // symbolKnown evaluates a symbol: term without reading content.

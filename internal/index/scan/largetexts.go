@@ -182,7 +182,7 @@ func (f *file) readLarge(block uint32) bool {
 		f.text = t.text
 		f.definitions = nil
 		if f.wantsDefinitions {
-			f.definitions = t.definitions
+			f.definitions = f.counting(t.definitions)
 		}
 		return true
 	}

@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/rank"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // version4World has files in which segments of version 4 missed a definition, or took text for one.
@@ -26,4 +30,23 @@ func TestVersion4sDefinitionsAreCorrectedWithNoPush(t *testing.T) {
 		require.Equal(t, []string{want}, w.find("symbol:"+name, admin))
 	}
 	require.Empty(t, w.find("symbol:flush", admin))
+}
+
+func TestAShellsGlobalsRankAsTheyDidUntilTheUpgradeIsFinished(t *testing.T) {
+	w := version4World(t)
+	for _, isFinished := range []bool{false, true} {
+		req := all(w.now("LEVEL"))
+		req.View.RanksByAllNames = isFinished
+		hits := w.search(req, admin).Hits
+		require.Len(t, hits, 1)
+		require.Equal(t, isFinished, scan.ClassOf(hits[0].Key).Basis() == rank.ByDefinition)
+	}
+}
+
+func TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished(t *testing.T) {
+	knownbug.Expect(t, "a cursor of the release before can pass over a file whose definitions that one misread")
+	w := version4World(t)
+	req := all(w.now("last"))
+	req.View.RanksByAllNames = false
+	require.NotEqual(t, rank.ByDefinition, scan.ClassOf(w.search(req, admin).Hits[0].Key).Basis())
 }

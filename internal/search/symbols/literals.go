@@ -377,7 +377,7 @@ func (l *lexer) hashAt(i int) (kind byte, end int) {
 		return l.directiveAt(i)
 	case l.grammar == PHP && l.at(i+1) == '[': // an attribute
 		return '#', i + 1
-	case l.grammar == Shell && l.at(i-1) > ' ' && l.at(i-1) != ';': // $# or ${name#prefix}
+	case l.grammar == Shell && (l.at(i-1) > ' ' && l.at(i-1) != ';' || l.isInShellBraces(i)): // $# or ${name#prefix}
 		return '#', i + 1
 	}
 	return comment, l.pastLineComment(i)

@@ -2,7 +2,9 @@ package symbols
 
 // findShell finds functions, aliases, read-only variables, and the variables that are set outside any function.
 func findShell(l *lexer) {
+	var body shellBody
 	for l.next() {
+		body.follow(l)
 		if l.kind != word || !startsCommand(l) {
 			continue
 		}
@@ -10,18 +12,52 @@ func findShell(l *lexer) {
 		case l.is("function"):
 			l.next()
 			defineShellName(l, Function)
+			body.isDue = true
 		case l.is("alias"):
 			defineShellAssignment(l, Macro)
 		case l.is("readonly"), l.is("declare") && l.hasAt(l.end, " -r"):
 			defineShellAssignment(l, Constant)
-		case l.depth == 0 && (l.is("export") || l.is("declare") || l.is("typeset")):
-			defineShellAssignment(l, Variable)
-		case l.depth == 0 && l.at(l.end) == '=':
+		case body.open == 0 && (l.is("export") || l.is("declare") || l.is("typeset")):
+			for defineShellAssignment(l, Variable) {
+				skipShellValue(l)
+			}
+		case body.open == 0 && l.at(l.end) == '=' && !l.isInShellBraces(l.start):
 			defineShellGlobals(l)
 		case l.peek() == '(' && l.at(l.pastBlanks(l.pastBlanks(l.end)+1)) == ')':
 			defineShellName(l, Function)
+			body.isDue = true
 		}
 	}
+}
+
+// shellBody follows the braces, or the parentheses, around the body of an outermost function.
+type shellBody struct {
+	isDue  bool
+	opener byte
+	open   int
+}
+
+func (b *shellBody) follow(l *lexer) {
+	switch {
+	case b.open > 0 && l.kind == b.opener:
+		b.open++
+	case b.open > 0 && l.kind == closingBracket(b.opener):
+		b.open--
+		b.isDue = false
+	case b.open == 0 && b.isDue && (l.kind == '{' || l.kind == '(' && l.peek() != ')'):
+		*b = shellBody{opener: l.kind, open: 1}
+	}
+}
+
+// isInShellBraces reports whether an offset is within ${name#pattern}, where no sign opens a comment or a group.
+func (l *lexer) isInShellBraces(offset int) bool {
+	const longest = 64
+	for i := offset - 1; i > max(0, offset-longest) && !isAnyOf(l.text[i], '}', '\n'); i-- {
+		if l.hasAt(i-1, "${") {
+			return !isAnyOf(l.at(i-2), '\\', '\'')
+		}
+	}
+	return false
 }
 
 func startsCommand(l *lexer) bool {
@@ -38,17 +74,16 @@ func defineShellName(l *lexer, kind Kind) {
 	}
 }
 
-// defineShellAssignment records the names in "command -options name=value name=value".
-func defineShellAssignment(l *lexer, kind Kind) {
+// defineShellAssignment records the next name in "command -options name=value", and reports whether there is one.
+func defineShellAssignment(l *lexer, kind Kind) bool {
 	for l.peek() == '-' {
 		l.next()
 	}
-	for l.classes[l.peek()] == letter && l.next() && l.at(l.end) == '=' {
-		if kind != Variable || l.plainNameEnd(l.start) == l.end {
-			defineShellName(l, kind)
-		}
-		skipShellValue(l)
+	isAssigned := l.classes[l.peek()] == letter && l.next() && l.at(l.end) == '='
+	if isAssigned {
+		defineShellName(l, kind)
 	}
+	return isAssigned
 }
 
 // defineShellGlobals records the names in "name=value name=value". If a command follows, they are set for that alone.
@@ -69,10 +104,14 @@ func defineShellGlobals(l *lexer) {
 func skipShellValue(l *lexer) {
 	open := 0
 	for (open > 0 || l.at(l.end) > ' ' && !isAnyOf(l.at(l.end), ';', '&', '|', ')')) && l.next() {
-		switch l.kind {
-		case '(', '{':
+		switch {
+		case l.kind == '{' && l.at(l.start-1) == '$':
+			for l.at(l.end) >= ' ' && l.kind != '}' {
+				l.next()
+			}
+		case l.kind == '(':
 			open++
-		case ')', '}':
+		case l.kind == ')':
 			open--
 		}
 	}
