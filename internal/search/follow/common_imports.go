@@ -240,8 +240,21 @@ func (r *resolver) reach(u use, t target) int {
 		if t.in != s && t.isPrivate() {
 			return 0
 		}
+		if s.grammar == symbols.CSharp && t.isAtTop() && s.reach(u.at, home) == 0 {
+			return count(r.hasGlobalUsing(s, home))
+		}
 	}
 	return s.reach(u.at, home)
+}
+
+// hasGlobalUsing reports whether a file in a folder around one of C# gives a namespace to its whole project.
+func (r *resolver) hasGlobalUsing(s *source, namespace string) bool {
+	q := s.queryFor("", "")
+	q.Lines = `global using ` + literally(strings.TrimPrefix(namespace, ".")) + `;`
+	hits, _ := r.trySearch(q)
+	return slices.ContainsFunc(hits, func(hit Hit) bool {
+		return strings.HasPrefix(s.Path, strings.TrimSuffix(folderOf(hit.Path), "Properties/"))
+	})
 }
 
 // isPrivate reports whether only a definition's own file can use it.

@@ -81,6 +81,8 @@ func (v *variableReader) read(i int) {
 	case v.kind(i+1) == arrow && v.kind(i-1) == '{' && c.afterClosureParameters != "": // readClosure has judged it.
 	case v.kind(i+1) == arrow && v.mayBeginClosure(i) && !c.assignmentsDeclare && !isCapitalized(v.spelling(i)): // a => b
 		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
+	case v.isPureVirtual(i):
+		v.declareMember(i, function, v.innermost()).typed = typeBefore(v.source, i)
 	case c.typesComeFirst && v.followsType(i) && v.mayEndDeclarator(i):
 		v.readTypedList(i)
 	case c.typesComeFirst && v.namesFunctionPointer(i):
@@ -147,6 +149,8 @@ func (v *variableReader) declareVariable(name int, where visibility) *declaratio
 	}
 	var d *declaration
 	switch owner := v.innermostClass(); {
+	case v.kind(name+1) == arrow && v.isAny(name-1, '=', arrow):
+		d = v.declare(name, variable, where)
 	case v.isInClassBody(name), v.namesFunctionPointer(name) && v.isInClassBody(v.around(name)):
 		d = v.declareMember(name, variable, owner)
 		if v.impliesSelf {
@@ -216,6 +220,9 @@ func (v *variableReader) followsType(name int) bool {
 	if !v.isAny(name-1, '*', '&', '?') {
 		return true
 	}
+	if v.kind(name-1) == '?' {
+		return v.touches(name-2) && v.kind(name-2) != '?' && !v.touches(name-1)
+	}
 	sign := name - 1
 	for v.isAny(sign-1, '*', '&') {
 		sign--
@@ -231,9 +238,24 @@ func (t target) isExtern() bool {
 // mayEndDeclarator reports whether a word after a type can be a variable's name. That of "unsigned int" can't.
 func (v *variableReader) mayEndDeclarator(name int) bool {
 	isInTypeTest := v.hasLooseScope(name) || v.grammar == symbols.CSharp && v.kind(name+1) == arrow
+	hasAttribute := v.grammar == symbols.C && v.isInClassBody(name) && v.isMacroCall(name+1) && v.kind(v.partner(name+2)+1) == ';'
 	inner := v.innermost()
 	isConstructed := v.grammar == symbols.C && v.Language != "C" && v.kind(name+1) == '(' && inner != nil && inner.role == function && name > inner.name
-	return !v.builtins[string(v.bytes(name))] && (v.isAny(name+1, '=', ';', ',', ')', ':', '[', '{') || v.is(name+1, "in", "when") && !v.isAny(name+2, ',', ')', ';', '=') || isInTypeTest || isConstructed)
+	ends := v.isAny(name+1, '=', ';', ',', ')', ':', '[', '{') || v.is(name+1, "in", "when") && !v.isAny(name+2, ',', ')', ';', '=')
+	return !v.builtins[string(v.bytes(name))] && (ends || isInTypeTest || isConstructed || hasAttribute)
+}
+
+func (s *source) isMacroCall(i int) bool {
+	return s.isBare(i) && s.kind(i+1) == '(' && isCapitalized(s.spelling(i)) && !looksLikeType(s.spelling(i))
+}
+
+// isPureVirtual reports the f of C++'s "virtual void f() = 0;", which has no other definition.
+func (v *variableReader) isPureVirtual(name int) bool {
+	if v.grammar != symbols.C || v.kind(name+1) != '(' || !v.isInClassBody(name) {
+		return false
+	}
+	end := v.until(name, func(i int) bool { return v.isAny(i, ';', '{') })
+	return v.kind(end-2) == '=' && v.is(end-1, "0")
 }
 
 // readTypedList reads "int a = 1, *b;" from its first name.
@@ -244,6 +266,10 @@ func (v *variableReader) readTypedList(first int) {
 			call = v.around(call)
 		}
 		where = v.blockAt(call)
+	}
+	if v.kind(first+1) == arrow { // an arm of C#'s switch
+		v.declareVariable(first, visibility{first, first, v.endOfBody(first + 1)})
+		return
 	}
 	v.declareVariable(first, where)
 	typed := typeBefore(v.source, first)

@@ -3,6 +3,7 @@ package follow
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/search/symbols"
 )
@@ -232,4 +233,20 @@ func (s *source) isReassigned(d *declaration) bool {
 		}
 	}
 	return false
+}
+
+// mayCallExtension reports whether a call may mean another method than a member: the member is a property,
+// or C# has an extension of that name, which the types of the arguments might choose.
+func (r *resolver) mayCallExtension(u use, member target) bool {
+	if u.position != asCall || !u.in.overloads {
+		return false
+	}
+	if u.in.grammar != symbols.CSharp || member.role != function {
+		return member.role == variable
+	}
+	mayExtend := func(line Line) bool {
+		return strings.Contains(line.Text, "static ") && (strings.Contains(line.Text, "(this ") || strings.HasSuffix(strings.TrimSpace(line.Text), "("))
+	}
+	hits, more := r.trySearch(u.in.queryFor("", u.name))
+	return more && u.in.kind(u.at+2) != ')' || slices.ContainsFunc(hits, func(hit Hit) bool { return slices.ContainsFunc(hit.Lines, mayExtend) })
 }

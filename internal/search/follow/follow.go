@@ -120,8 +120,8 @@ func definitionsOf(targets []target) (definitions []Definition) {
 
 // assigns reports whether a target only gives an earlier one another value.
 func (t target) assigns(earlier target) bool {
-	isAlike := earlier.role == variable || t.in.grammar == symbols.Python || t.isAlsoUse
-	return t.role == variable && isAlike && t.in == earlier.in && t.parent == earlier.parent && (t.scope == earlier.scope || t.owner != "")
+	mayRepeat := t.isAlsoUse || t.in.grammar == symbols.Python || t.in.grammar == symbols.JavaScript && t.owner == "" && earlier.role == variable
+	return t.role == variable && mayRepeat && t.in == earlier.in && t.parent == earlier.parent && (t.scope == earlier.scope || t.owner != "")
 }
 
 // appendNew adds the lines that a list doesn't have, up to one more than an answer holds.

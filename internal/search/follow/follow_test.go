@@ -22,13 +22,14 @@ import (
 
 // A file of testdata holds source files, each after a line "-- owner/repository/path". In them, ‹a› stands before a name to
 // click, and «a» on the line that must be the first answer. That must be sure, and for ‹a?› it must not. ‹› has no answer.
-var mark = regexp.MustCompile(`‹(\w*)(\??)›|«(\w+)»`)
+// For ‹a~›, it is enough that an answer which isn't sure offers that line.
+var mark = regexp.MustCompile(`‹(\w*)([?~]?)›|«(\w+)»`)
 
 type markedClick struct {
-	file    File
-	offset  int
-	label   string
-	isGuess bool
+	file   File
+	offset int
+	label  string
+	sign   string
 }
 
 // markedCode has the places of its definitions by their labels.
@@ -50,7 +51,7 @@ func parseMarks(t testing.TB, all string) *markedCode {
 			if parts[3] != "" {
 				code.places[parts[3]] = placeOf(file, 1+strings.Count(before, "\n"))
 			} else {
-				code.clicks = append(code.clicks, markedClick{file, len(before), parts[1], parts[2] != ""})
+				code.clicks = append(code.clicks, markedClick{file, len(before), parts[1], parts[2]})
 			}
 		}
 	}
@@ -69,8 +70,13 @@ func (c *markedCode) check(t *testing.T) {
 		if !assert.NotEmpty(t, answer.Definitions, about) {
 			continue
 		}
+		if click.sign == "~" && !answer.Sure {
+			isRight := func(d Definition) bool { return placeOf(d.File, d.Number) == c.places[click.label] }
+			assert.True(t, slices.ContainsFunc(answer.Definitions, isRight), about)
+			continue
+		}
 		first := answer.Definitions[0]
-		assert.Equal(t, fmt.Sprint(c.places[click.label], " ", !click.isGuess), fmt.Sprint(placeOf(first.File, first.Number), " ", answer.Sure), about)
+		assert.Equal(t, fmt.Sprint(c.places[click.label], " ", click.sign != "?"), fmt.Sprint(placeOf(first.File, first.Number), " ", answer.Sure), about)
 		if answer.Sure && first.Repo == click.file.Repo {
 			assert.False(t, slices.ContainsFunc(c.searches, func(q Query) bool { return q.Elsewhere }), "%s searched all repositories", about)
 		}

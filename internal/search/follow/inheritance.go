@@ -57,7 +57,8 @@ func (r *resolver) withInherited(own []target, of value, u use) []target {
 	if found := r.inherited(of.in, of.class, u); len(found) > 0 {
 		return found
 	}
-	r.doubtIf(len(of.class.bases) > 0 && r.valueOf(of.in, of.class.bases[0], 0).class == nil)
+	extends := of.in.pastTypeArguments(of.class.name)
+	r.doubtIf(of.in.is(extends, "extends") && r.valueOf(of.in, of.in.lastPart(extends+1), 0).class == nil)
 	return own
 }
 

@@ -140,7 +140,7 @@ var languages = map[symbols.Grammar]*language{
 		namespaceKeyword: "namespace", nestsNamespaces: true,
 		family: "C#", sees: thisRepo, overloads: true, impliesSelf: true, reopensTypes: true, selves: wordsOf("this"), supers: wordsOf("base"),
 		keywords: wordsOf(commonKeywords + "and as await case catch class const enum finally foreach goto in interface internal is namespace new not null or out " +
-			"override private protected public readonly ref static struct switch throw try typeof using"),
+			"abstract delegate event lock override params private protected public readonly ref sealed stackalloc static virtual struct switch throw try typeof using"),
 		builtins:  wordsOf("bool byte char double float int long object string var void"),
 		fieldLine: typedField,
 	},

@@ -67,7 +67,8 @@ func (r *resolver) qualified(u use) []target {
 	if len(found) == 0 && u.name == "new" { // in Ruby
 		found = r.member(of, use{name: s.constructor})
 	}
-	r.doubtIf(len(found) > 0 && (of.isWrapped && !s.isAfter(u.at, "->") && !s.isAfter(u.at, "?.") || s.isNarrowed(before)))
+	mayBeWrappers := of.isWrapped && !s.isAfter(u.at, "->") && !s.isAfter(u.at, "?.")
+	r.doubtIf(len(found) > 0 && (mayBeWrappers || s.isNarrowed(before) || r.mayCallExtension(u, found[0])))
 	return found
 }
 

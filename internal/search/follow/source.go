@@ -183,6 +183,9 @@ type target struct {
 
 func (t target) definition() Definition {
 	name := t.in.at(t.name)
+	if t.name == none { // a whole module
+		name = t.in.at(t.in.defaultExport)
+	}
 	number := 1 + bytes.Count(t.in.text[:name.start], []byte("\n"))
 	return Definition{t.in.File, Line{number, string(match.LineAround(t.in.text, int(name.start), int(name.end)))}}
 }
@@ -217,7 +220,7 @@ func (m *module) child(name string) *module {
 	return &module{strings.TrimSuffix(m.path, ".") + "." + name, m.at}
 }
 
-// asModule returns a file as the definition of a module, given the path by which it would import itself. Its line is the first.
+// asModule returns a file as the definition of a module, given the path by which it would import itself. Its line is the first, or that of its default export.
 func (s *source) asModule(path string) target {
 	return target{s, &declaration{name: none, role: imported, module: &module{path: path}}}
 }

@@ -21,7 +21,8 @@ type position uint8
 const (
 	asOperand position = iota // a value, or a type where the tokens don't tell
 	asType
-	asTag // after C's struct, union or enum
+	asTag        // after C's struct, union or enum
+	asAnnotation // a type of TypeScript, where no value can stand
 	asCall
 )
 
@@ -39,6 +40,8 @@ func (s *source) positionOf(at int) position {
 		if s.is(at+1, "class", "this") && s.grammar == symbols.Java || s.grammar == symbols.C && s.isBefore(at, "::") {
 			return asType
 		}
+	case s.grammar == symbols.JavaScript && s.isAnnotation(at):
+		return asAnnotation
 	case s.isBare(before) && s.is(before, "new", "extends", "implements", "instanceof", "throws"), s.grammar == symbols.Java && s.kind(before) == '@':
 		return asType
 	case s.kind(after) == '(' || s.isBefore(at, "("):
@@ -57,11 +60,20 @@ func (s *source) isCLike() bool {
 // precedesDeclarator reports the Cart of "Cart a" and "Cart[] a".
 func (s *source) precedesDeclarator(at int) bool {
 	isOperator := s.is(at+1, "when", "with", "where", "select", "orderby", "group", "by", "join", "on", "equals", "into", "from", "let", "and", "or")
-	return s.kind(at) == word && (s.isName(at+1) && !s.startsLine(at+1) && !isOperator || s.kind(at+1) == '[' && s.kind(at+2) == ']')
+	isNullable := s.isBefore(at, "? ") && s.isName(at+2) && s.isAny(at+3, ',', ')', '=', ';', '{')
+	return s.kind(at) == word && (isNullable || s.isName(at+1) && !s.startsLine(at+1) && !isOperator || s.kind(at+1) == '[' && s.kind(at+2) == ']')
 }
 
 func (s *source) isTypeArgument(at int) bool {
 	return s.kind(at-1) == '<' && s.touches(at-2) && s.otherAngle(at-1) != none || s.kind(at+1) == '>' && s.touches(at) && s.otherAngle(at+1) != none
+}
+
+func (s *source) isAnnotation(at int) bool {
+	if s.is(at-1, "typeof") || s.isMember(at) {
+		return false
+	}
+	annotated := s.declaredAt(at - 2)
+	return s.is(at-1, "as", "satisfies", "keyof", "implements") || s.isTypeArgument(at) || annotated != nil && annotated.typed == at
 }
 
 // admits reports whether a declaration is of a kind that can stand where the name does.
@@ -77,6 +89,9 @@ func (u use) admits(t target) bool {
 		if isOnlyType && (isCall || s.is(u.at-1, "typeof", "new", "instanceof") || s.isMember(u.at+1)) {
 			return false
 		}
+		if u.position == asAnnotation && !isType {
+			return false
+		}
 		return s.isAfter(u.at, "#") == t.in.isAfter(t.name, "#")
 	case symbols.C:
 		isTag := t.role == class && t.in.is(t.name-1, "struct", "union", "enum")
@@ -90,6 +105,10 @@ func (u use) admits(t target) bool {
 		}
 		return (t.role == function) == (isCall || s.isAfter(u.at, "::"))
 	case symbols.CSharp:
+		isGeneric := s.pastTypeArguments(u.at) > u.at+1
+		if t.role == class && isGeneric != (t.in.kind(t.name+1) == '<') && s.is(u.at, u.name) {
+			return false
+		}
 		return (u.position != asType || isType) && !isConstructor
 	case symbols.Kotlin:
 		return t.role != function || isCall || s.isAfter(u.at, "::") || s.isAny(u.at+1, '{', word, literal) && !s.startsLine(u.at+1)
