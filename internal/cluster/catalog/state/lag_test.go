@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -31,4 +32,33 @@ func TestARefillIsNoLag(t *testing.T) {
 	require.EqualValues(t, 1, behind())
 	h.publish(next.Seq)
 	require.EqualValues(t, 1, behind())
+}
+
+func TestARepositoryWithNoCommitDoesNotLagWhileItsTagIsRefiled(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:ann", "user:bob"))
+	tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: HugeFiles * uint64(h.Meta().Cluster.Shards)}}
+	h.index(&wire.Commit{Id: "c1", Tree: tree}, v1)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	require.Contains(t, h.refilingRepos(), h.repo(v1).Id)
+	require.Empty(t, h.begin("eve", "needle", 0).Lag.Behind)
+	require.Len(t, h.begin("eve", "needle ref:*", 0).Lag.Behind, 1)
+}
+
+func TestANewRefLagsAtAnEarlierSnapshotWhoeverItsReadersAreNow(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
+	h.index(&wire.Commit{Id: "c1"}, "o/r")
+	snapshot := h.Meta().Epoch
+	h.write(&wire.Batch{}, setTeam("eng", "ann"))
+	h.write(&wire.Batch{}, setReaders("o/r", "team:eng"))
+	h.index(&wire.Commit{Id: "t1"}, v1)
+	q, err := query.Parse("needle ref:*")
+	require.NoError(t, err)
+	h.view(func(v *View) {
+		begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "ann"}, Snapshot: snapshot}, q, dawn.Add(time.Minute))
+		require.NoError(t, err)
+		require.Len(t, begun.Lag.Behind, 1)
+		require.Equal(t, v1, begun.Lag.Behind[0].Repo)
+	})
 }
