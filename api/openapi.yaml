@@ -758,7 +758,8 @@ components:
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         suggestion_sure: {type: boolean, description: "The suggestion is worth running without asking. Show its results apart from these."}
-        suggestion_fallback: {type: string, description: "A looser query, to run in place of a sure suggestion that finds nothing."}
+        suggestion_fallback: {type: string, description: "A looser query, to run in place of a sure suggestion that finds nothing, or no source."}
+        lacks_source: {type: boolean, description: "The page has results, and all of them are tests or documents."}
         cursor: {type: string, description: Empty on the last page.}
         snapshot: {type: string}
         commits: {type: object, additionalProperties: {type: string}}

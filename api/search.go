@@ -102,8 +102,10 @@ type SearchResponse struct {
 	Suggestion string `json:"suggestion,omitempty"`
 	// SuggestionSure says that a client should run the Suggestion too, and show its results apart from these.
 	SuggestionSure bool `json:"suggestion_sure,omitzero"`
-	// SuggestionFallback is a looser query, to run in place of a sure Suggestion that finds nothing.
+	// SuggestionFallback is a looser query, to run in place of a sure Suggestion that finds nothing, or no source.
 	SuggestionFallback string `json:"suggestion_fallback,omitempty"`
+	// LacksSource says that the page has results, and that all of them are tests or documents.
+	LacksSource bool `json:"lacks_source,omitzero"`
 	// Cursor is empty on the last page.
 	Cursor   string `json:"cursor"`
 	Snapshot string `json:"snapshot"`

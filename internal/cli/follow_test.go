@@ -25,6 +25,8 @@ func TestASureSuggestionIsFollowed(t *testing.T) {
 		"absent": `"results": []`,
 		"wrong":  `"suggestion": "absent", "suggestion_sure": true`,
 		"loose":  `"suggestion": "absent", "suggestion_sure": true, "suggestion_fallback": "symbol:A.b"`,
+		"quoted": `"suggestion": "tests", "suggestion_sure": true, "suggestion_fallback": "symbol:A.b"`,
+		"tests":  `"lacks_source": true, ` + use,
 		"symbol:A.b": `"partial_reasons": ["shards_missing"], "shards": {"total": 4, "missing": 1},
 			"results": [{"locations": [{"repo": "o/r", "path": "def"}], "lines": [{"number": 7, "text": "def b"}]}]`,
 	}
@@ -39,7 +41,7 @@ func TestASureSuggestionIsFollowed(t *testing.T) {
 	const followed = "# Results of the suggested query 'symbol:A.b'\no/r/def:7:def b\n# partial answer: 1 of 4 shards are missing, and so are their matches\n\n"
 	stdout, stderr, status := run(t, "search", "A.b")
 	require.Equal(t, []any{followed + "# Results of the query as typed\no/r/use:1:A.b()\n", "spur: It is a name.\n", 0}, []any{stdout, stderr, status})
-	for _, query := range []string{"A::b", "loose"} {
+	for _, query := range []string{"A::b", "loose", "quoted"} {
 		stdout, _, status = run(t, "search", query)
 		require.Equal(t, []any{followed + "# The query as typed found nothing\n", 1}, []any{stdout, status})
 	}

@@ -16,25 +16,29 @@ type Followed struct {
 	Page  *api.SearchResponse
 }
 
-// Follow runs the sure suggestion of a first page, and its fallback if that finds nothing, at that page's snapshot. It follows no further one.
+// Follow runs the sure suggestion of a first page, and its fallback if that finds no source, at that page's snapshot. It follows no further one.
 // It returns nil if there is none, or if they find nothing or fail: the page's own hint still offers the suggestion.
 func Follow(ctx context.Context, c *client.Client, asked api.SearchRequest, page *api.SearchResponse) *Followed {
 	if !page.SuggestionSure || asked.Cursor != "" {
 		return nil
 	}
 	asked.Limit, asked.Snapshot = min(asked.Limit, followedFiles), page.Snapshot
+	var quoted *Followed
 	for _, query := range []string{page.Suggestion, page.SuggestionFallback} {
 		if query == "" {
-			return nil
+			break
 		}
 		asked.Query = query
 		answer, err := c.Search(ctx, asked)
-		if err != nil {
-			return nil
-		}
-		if len(answer.Results) > 0 {
+		switch {
+		case err != nil:
+			return quoted
+		case len(answer.Results) == 0:
+		case !answer.LacksSource:
 			return &Followed{query, answer}
+		case quoted == nil:
+			quoted = &Followed{query, answer}
 		}
 	}
-	return nil
+	return quoted
 }

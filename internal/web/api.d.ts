@@ -66,6 +66,7 @@ declare namespace API {
     results: Result[];
     suggestion_sure?: boolean;
     suggestion_fallback?: string;
+    lacks_source?: boolean;
     commits: Record<string, string>;
     web_urls?: Record<string, string>;
     cursor: string;

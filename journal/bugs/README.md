@@ -121,6 +121,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A search that was cut gave a sure definition, or hid the right one](a-cut-search-gave-a-sure-definition.md)
 - [A branch's name changed where a click led](a-branchs-name-changed-a-click.md)
 - [`uses:` took text for code, and code for text](uses-mistook-text-and-code.md)
+- [The suggestion for a log line found only tests](a-suggestion-found-only-tests.md)
+- [`lag` named a repository with no commit, and left out a new ref](lag-misjudged-repositories-with-refs.md)
+- [`spur definitions` succeeded beside a damaged repository](definitions-hid-damage.md)
+- [A count by repository of a widely shared file was never exact](a-shared-file-had-no-exact-count.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

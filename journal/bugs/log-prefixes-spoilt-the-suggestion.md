@@ -9,5 +9,3 @@
 **Test.** `TestAPastedLogLineLeadsToItsSource`.
 
 **Cost.** None.
-
-**Still open.** If a test quotes the message with its value, the suggestion finds that test, and so its fallback, which would find the source, isn't tried.

@@ -3,13 +3,13 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 var loggers = []contract.File{
@@ -46,7 +46,13 @@ func TestAPastedLogLineLeadsToItsSource(t *testing.T) {
 
 func TestAPastedLogLineThatATestQuotesLeadsToItsSource(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the suggestion for a log line finds only the test that quotes its message")
-	b := openOnFiles(t, loggers[1], contract.File{Path: "driver_test.go", Content: `expectLog("Using graph driver btrfs")` + "\n"})
-	assert.Contains(t, b.suggestedPaths("12:00:01 DEBUG Using graph driver btrfs"), "driver.go")
+	files := []contract.File{loggers[1], {Path: "alone_test.go", Content: `expectLog("Nothing else prints this")`}}
+	for i := range 6 {
+		files = append(files, contract.File{Path: fmt.Sprint(i, "_test.go"), Content: fmt.Sprintf(`expectLog(%d, "Using graph driver btrfs")`, i)})
+	}
+	b := openOnFiles(t, files...)
+	for _, line := range []string{"12:00:01 DEBUG Using graph driver btrfs", `level=debug msg="Using graph driver btrfs"`, "Using graph driver btrfs"} {
+		assert.Contains(t, b.suggestedPaths(line), "driver.go", line)
+	}
+	assert.Equal(t, "alone_test.go", b.suggestedPaths("12:00:01 DEBUG Nothing else prints this"))
 }

@@ -36,9 +36,20 @@ func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 	if len(p.hits) > 0 {
 		role := scan.RoleOf(p.hits[0].Key)
 		facts.LacksPhrase = scan.ClassOf(p.hits[0].Key) > rank.Phrase
-		facts.LacksSource = role == locations.Document || role == locations.Test
+		facts.LacksSource, facts.IsInTest = !isSource(p.hits[0]), role == locations.Test
 	}
 	return p.adviseWith(ctx, facts)
+}
+
+func isSource(hit *wire.Hit) bool {
+	role := scan.RoleOf(hit.Key)
+	return role != locations.Document && role != locations.Test
+}
+
+// lacksSource reports whether a page has only tests and documents, which quote a message as it is printed.
+func (p *page) lacksSource() bool {
+	shown := p.hits[:min(len(p.hits), p.results)]
+	return len(shown) > 0 && !slices.ContainsFunc(shown, isSource)
 }
 
 // adviseWith takes the facts that the hits give, and adds the rest.

@@ -121,7 +121,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	}
 	advice := p.advisePage(ctx, req.Cursor == "")
 	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure
-	resp.SuggestionFallback = advice.Fallback
+	resp.SuggestionFallback, resp.LacksSource = advice.Fallback, p.lacksSource()
 	if who.GetAdmin() {
 		resp.Stats.Work = new(p.workDone())
 	}

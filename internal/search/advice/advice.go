@@ -32,8 +32,8 @@ type Facts struct {
 	Empty bool
 	// LacksPhrase means that it found something, but no file that has the query's words in a row.
 	LacksPhrase bool
-	// LacksSource means that its best file is a document or a test.
-	LacksSource bool
+	// LacksSource means that its best file is a document or a test, and IsInTest that it is a test.
+	LacksSource, IsInTest bool
 	// Obstacles are those that an empty search found in its scope.
 	Obstacles query.Obstacles
 	// Absent indexes the Repo and Org terms that name nothing that the caller can read.

@@ -40,8 +40,9 @@ var (
 type phrasePlace uint8
 
 const (
-	nowhere       phrasePlace = iota
-	outsideSource             // Manuals and tests quote a message as it is printed.
+	nowhere phrasePlace = iota
+	inTest              // Tests and manuals quote a message as it is printed.
+	inDocument
 	inSource
 )
 
@@ -49,15 +50,17 @@ func (f Facts) phrasePlace() phrasePlace {
 	switch {
 	case f.Empty || f.LacksPhrase:
 		return nowhere
+	case f.IsInTest:
+		return inTest
 	case f.LacksSource:
-		return outsideSource
+		return inDocument
 	}
 	return inSource
 }
 
 // pastedMessage finds a message with values in it, a prefix before it, or layers. phrase says where it was found as it stands.
 func pastedMessage(text string, phrase phrasePlace) *finding {
-	if strings.Count(text, " ") < 2 || phrase != nowhere && !strings.ContainsAny(text, "0123456789\"'`/:") {
+	if strings.Count(text, " ") < 2 || phrase > inTest && !strings.ContainsAny(text, "0123456789\"'`/:") {
 		return nil
 	}
 	message, isDecorated := undecorated(text)
@@ -78,6 +81,8 @@ func pastedMessage(text string, phrase phrasePlace) *finding {
 		suggestion, fallback = query.Quote(message), cmp.Or(fallback, withAnyWordAsValue(message))
 	case phrase == nowhere:
 		hint, suggestion = "No file has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
+	case phrase == inTest:
+		hint, suggestion = "Only tests have those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
 	}
 	switch {
 	case suggestion == "":

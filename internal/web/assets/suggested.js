@@ -18,14 +18,19 @@ const limit = 3;
  */
 export async function suggestedResults(asked, first, session, signal) {
   if (!first.suggestion_sure) return undefined;
+  /** @type {HTMLElement | undefined} The tests and documents that quote a message, in case its source isn't found. */
+  let quoted;
   for (const query of [first.suggestion, first.suggestion_fallback]) {
-    if (!query) return undefined;
+    if (!query) break;
     const request = { ...asked, query, limit };
     const page = await search(request, signal).catch(() => undefined);
-    if (!page) return undefined;
-    if (page.results.length) return suggestedBox(request, page, first.hint, session);
+    if (!page) break;
+    if (!page.results.length) continue;
+    const box = suggestedBox(request, page, first.hint, session);
+    if (!page.lacks_source) return box;
+    quoted ??= box;
   }
-  return undefined;
+  return quoted;
 }
 
 /**
