@@ -4,12 +4,14 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,23 +39,52 @@ type rolling struct {
 	*trial
 	balancer *balancer
 	store    string
-	// next is the next release's binary.
-	next string
+	releases
+}
+
+// releases are the two sides of an upgrade.
+type releases struct {
+	// old and next are their binaries.
+	old, next string
+	oldFormat int
+	// changesShards says that the old release can't read the next one's shards.
+	changesShards bool
+}
+
+// inEachUpgrade runs a test from the last release's own binary to this one, and from this one to a made-up next.
+func inEachUpgrade(t *testing.T, seed uint64, test func(*testing.T, *rolling)) {
+	t.Parallel()
+	t.Run("from the last release", func(t *testing.T) {
+		pair := releases{
+			old: harness.LastBinary(t), next: thisRelease,
+			oldFormat: harness.LastFormat, changesShards: release.ShardFormat > harness.LastFormat,
+		}
+		test(t, beginRolling(t, seed, pair))
+	})
+	t.Run("to the next release", func(t *testing.T) {
+		pair := releases{old: thisRelease, next: harness.NextBinary(t), oldFormat: release.Format, changesShards: true}
+		test(t, beginRolling(t, seed, pair))
+	})
 }
 
 const thisRelease = ""
 
-func beginRolling(t *testing.T, seed uint64) *rolling {
+func beginRolling(t *testing.T, seed uint64, pair releases) *rolling {
 	t.Parallel()
-	r := &rolling{store: t.TempDir(), next: harness.NextBinary(t)}
+	harness.Binary(t) // A member that had to build it would hold up the fleet's network meanwhile.
+	r := &rolling{store: t.TempDir(), releases: pair}
 	shape := redundant()
+	shape.Binary = pair.old
 	shape.Members = map[string]int{harness.Etcd: 3, harness.Catalog: 3, harness.Gateway: 3, harness.Shard: 3}
 	shape.StoreFlags = []string{"--store", r.store}
 	// The default ages keep a cursor, and the log's whole archive, to the end.
 	shape.Flags[harness.Catalog] = []string{"--checkpoint-every", "2s", "--snapshot-age", "1h"}
 	fleet := harness.NewFleet(t, shape)
 	r.balancer = newBalancer(t, fleet.Members(harness.Gateway))
-	r.trial = beginOn(t, seed, fleet, shape.Shards, func(c *checker.Config) { c.Gateways, c.Proxied = []string{r.balancer.URL}, true })
+	r.trial = beginOn(t, seed, fleet, shape.Shards, func(c *checker.Config) {
+		c.Gateways, c.Proxied = []string{r.balancer.URL}, true
+		c.BeforeFormat6 = pair.oldFormat < 6
+	})
 	r.admin = &contract.Client{URL: r.balancer.URL, Token: r.AdminToken}
 	return r
 }
@@ -135,13 +166,17 @@ func rowsOf(t testing.TB, fs vfs.FS, dir string) map[string]string {
 	return rows
 }
 
-// foldsAsThisRelease requires that a stopped catalog has the very rows that this release folds from the log's archive.
-func (r *rolling) foldsAsThisRelease(stopped *harness.Member) {
+func (r *rolling) epochOf(stopped *harness.Member) uint64 {
 	theirs, err := state.Open(vfs.Default, catalog.DatabaseDir(stopped.Dir))
 	require.NoError(r, err)
-	end := theirs.Meta().Epoch
+	epoch := theirs.Meta().Epoch
 	require.NoError(r, theirs.Close())
+	return epoch
+}
 
+// foldsAsThisRelease requires that a stopped catalog has the very rows that this release folds from the log's archive.
+func (r *rolling) foldsAsThisRelease(stopped *harness.Member) {
+	end := r.epochOf(stopped)
 	fs, store := vfs.NewMem(), objstore.AttachDir(r.store)
 	ours, err := state.Open(fs, "db")
 	require.NoError(r, err)
@@ -176,15 +211,21 @@ func (r *rolling) catalogsAgree() {
 			m.Kill()
 		}
 		var folds []map[string]string
+		var epochs []string
 		for _, m := range r.Members(harness.Catalog) {
 			m.Stop()
 			folds = append(folds, rowsOf(r, vfs.Default, catalog.DatabaseDir(m.Dir)))
-		}
-		for _, fold := range folds[1:] {
-			if fold[harness.NextRow] != folds[0][harness.NextRow] {
-				return fmt.Errorf("one is at %x, and another at %x", fold[harness.NextRow], folds[0][harness.NextRow])
+			if r.next == thisRelease {
+				epochs = append(epochs, fmt.Sprint(r.epochOf(m)))
+			} else {
+				epochs = append(epochs, folds[len(folds)-1][harness.NextRow]) // This release can't open that database.
 			}
-			require.NotEmpty(r, fold[harness.NextRow])
+		}
+		if slices.Min(epochs) != slices.Max(epochs) {
+			return fmt.Errorf("they are at %q", epochs)
+		}
+		require.NotEmpty(r, epochs[0])
+		for _, fold := range folds[1:] {
 			require.Equal(r, folds[0], fold)
 		}
 		return nil
@@ -240,31 +281,39 @@ func (r *rolling) requireNoDamage() {
 }
 
 func TestARollingUpgradeAndItsUndoingFailNoRequest(t *testing.T) {
-	r := beginRolling(t, 101)
+	inEachUpgrade(t, 101, upgradeAndUndo)
+}
+
+func upgradeAndUndo(t *testing.T, r *rolling) {
 	turnPage, endPages := r.keepsPaging()
 	stop := r.staysComplete()
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, "nothing to finish")
 
 	for number := range 3 {
-		r.restart(number, r.next, nil)
+		r.restart(number, r.next, r.foldsAsThisRelease)
 		turnPage()
 		r.awaitWaiting(4 * (2 - number))
 	}
 	for number := range 3 {
-		r.restart(number, thisRelease, r.foldsAsThisRelease)
+		r.restart(number, r.old, r.foldsAsThisRelease)
 		turnPage()
-		require.Contains(t, r.Members(harness.Shard)[number].Log(), release.ErrTooNew.Error())
+		if r.changesShards {
+			require.Contains(t, r.Members(harness.Shard)[number].Log(), release.ErrTooNew.Error())
+		}
 	}
 	stop()
 	endPages()
 	status := r.fullStatus()
-	require.Equal(t, []any{release.Format, (*api.Upgrade)(nil)}, []any{status.Format, status.Upgrade})
+	require.Equal(t, []any{r.oldFormat, (*api.Upgrade)(nil)}, []any{status.Format, status.Upgrade})
 	r.requireNoDamage()
 	requireNoFailure(t, r.end())
 }
 
 func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
-	r := beginRolling(t, 102)
+	inEachUpgrade(t, 102, upgradeAndFinish)
+}
+
+func upgradeAndFinish(t *testing.T, r *rolling) {
 	turnPage, endPages := r.keepsPaging()
 	stop := r.staysComplete()
 	r.restart(0, r.next, nil)
@@ -278,7 +327,7 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("status").Stdout, "run `spur upgrade finish`")
 	turnPage()
-	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", release.Format+1))
+	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", r.oldFormat+1))
 	turnPage()
 	require.Nil(t, r.fullStatus().Upgrade)
 	r.servesFor(2 * brief)
@@ -288,7 +337,7 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 	r.balancer.without(late, func() {
 		for _, m := range late {
 			m.Stop()
-			m.Binary = thisRelease
+			m.Binary = r.old
 			m.Start()
 			require.Error(t, m.AwaitEnd())
 			require.Contains(t, m.Log(), release.ErrOutdated.Error())
@@ -305,15 +354,20 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 	r.requireNoDamage()
 	requireNoFailure(t, r.end())
 
-	backup := harness.Run(t, "", "backup", "--store", r.store, "--to", filepath.Join(t.TempDir(), "backup"))
-	require.Contains(t, backup.Stderr, release.ErrTooNew.Error())
+	oldBinary := cmp.Or(r.old, harness.Binary(t))
+	said, err := exec.Command(oldBinary, "backup", "--store", r.store, "--to", filepath.Join(t.TempDir(), "backup")).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(said), release.ErrTooNew.Error())
 	r.requireNoDamage()
 	r.catalogsAgree()
 }
 
 // Nothing tells a paused process of the finish, and it wakes with its connections open.
 func TestAnOldProcessThatSleptThroughTheFinishEnds(t *testing.T) {
-	r := beginRolling(t, 103)
+	inEachUpgrade(t, 103, sleepThroughTheFinish)
+}
+
+func sleepThroughTheFinish(t *testing.T, r *rolling) {
 	sleepers := r.machine(2)[:3]
 	for _, m := range r.Members() {
 		if !slices.Contains(sleepers, m) {

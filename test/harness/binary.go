@@ -39,21 +39,33 @@ var build = sync.OnceValues(func() (string, error) {
 
 // buildAs builds spur in the folder bin/NAME. prepare gets the module's folder and that one, and returns more flags for the go command.
 func buildAs(name string, prepare func(root, dir string) ([]string, error)) (string, error) {
+	var flags []string
+	// It finds races inside real processes. It is off because they then run several times slower.
+	// Turn it on after a change to concurrent code.
+	if os.Getenv("SPUR_TEST_RACE") != "" {
+		name += "-race"
+		flags = append(flags, "-race")
+	}
+	return inBuildFolder(name, func(root, path string) error {
+		if err := dependOnSources(root); err != nil {
+			return err
+		}
+		more, err := prepare(root, filepath.Dir(path))
+		if err != nil {
+			return err
+		}
+		return compile(root, path, slices.Concat(flags, more))
+	})
+}
+
+// inBuildFolder has produce make the binary bin/NAME/spur, and returns its path. produce gets the module's folder and that path.
+func inBuildFolder(name string, produce func(root, path string) error) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(module)))
-	if err := dependOnSources(root); err != nil {
-		return "", err
-	}
-	dir, flags := filepath.Join(root, "bin", name), []string{"build", "-buildvcs=false"}
-	// It finds races inside real processes. It is off because they then run several times slower.
-	// Turn it on after a change to concurrent code.
-	if os.Getenv("SPUR_TEST_RACE") != "" {
-		dir += "-race"
-		flags = append(flags, "-race")
-	}
+	dir := filepath.Join(root, "bin", name)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -63,17 +75,17 @@ func buildAs(name string, prepare func(root, dir string) ([]string, error)) (str
 		return "", err
 	}
 	defer lock.Close()
-	more, err := prepare(root, dir)
-	if err != nil {
-		return "", err
-	}
 	path := filepath.Join(dir, "spur")
-	compile := exec.Command("go", slices.Concat(flags, more, []string{"-o", path, "./cmd/spur"})...)
-	compile.Dir = root
-	if output, err := compile.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building spur: %w\n%s", err, output)
+	return path, produce(root, path)
+}
+
+func compile(sources, path string, flags []string) error {
+	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false"}, flags, []string{"-o", path, "./cmd/spur"})...)
+	command.Dir = sources
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("building spur: %w\n%s", err, output)
 	}
-	return path, nil
+	return nil
 }
 
 // dependOnSources lists the binary's source folders. `go test` notes what a test has listed, so it

@@ -54,7 +54,7 @@ var nextChanges = []sourceChange{
 var buildNext = sync.OnceValues(func() (string, error) {
 	return buildAs("test-next", func(root, dir string) ([]string, error) {
 		overlay, err := writeOverlay(root, dir, nextChanges)
-		return []string{"-overlay", overlay, "-ldflags", "-X github.com/spur-search/spur/internal/base/release.linked=" + NextVersion}, err
+		return append(versionFlags(NextVersion), "-overlay", overlay), err
 	})
 })
 

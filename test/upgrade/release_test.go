@@ -17,21 +17,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 )
 
-var from = flag.String("from", "", "`binary` of the earlier release, for the tests that run it")
+var from = flag.String("from", "", "`binary` of a release before the last, to run in its place")
 
 // earlier runs f with the earlier release as the harness's binary.
 func earlier(t *testing.T, f func()) {
-	if *from == "" {
-		t.Skip("-from isn't set")
+	binary := *from
+	if binary == "" {
+		binary = harness.LastBinary(t)
 	}
 	today := os.Getenv("SPUR_TEST_BINARY")
-	t.Setenv("SPUR_TEST_BINARY", *from)
+	t.Setenv("SPUR_TEST_BINARY", binary)
 	defer t.Setenv("SPUR_TEST_BINARY", today)
 	f()
 }
@@ -124,7 +126,11 @@ func TestEarlierReleasesSyncGoesOn(t *testing.T) {
 
 // The earlier release is given time to do harm, with horizons so short that it would soon collect.
 func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
-	for _, path := range released {
+	paths := released
+	if *from == "" {
+		paths = released[len(released)-1:] // These can't run side by side.
+	}
+	for _, path := range paths {
 		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				earlier(t, func() {})
@@ -142,7 +148,11 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
 				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 				require.NoError(t, err)
-				require.Regexp(t, fmt.Sprintf("has format %d: upgrade this catalog|the log no longer holds the next entry", state.Format), string(log))
+				refusal := fmt.Sprintf("has format %d: upgrade this catalog|the log no longer holds the next entry", state.Format)
+				if *from == "" {
+					refusal = release.ErrOutdated.Error()
+				}
+				require.Regexp(t, refusal, string(log))
 
 				if lost != nil {
 					// Today's release may discard the caches that the earlier one began to build.
@@ -160,6 +170,9 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 }
 
 func TestReleasesRefuseEachOther(t *testing.T) {
+	if *from == "" {
+		t.Skip("the last release runs beside this one, as test/faults shows; give an earlier one as -from")
+	}
 	const refusal = "stop every process, upgrade them all"
 	join := func(t *testing.T, c *harness.Cluster, more ...string) *harness.Spawned {
 		w := harness.NewWorkshop(t)

@@ -21,6 +21,16 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 // useNewestFormat writes entries that use what the newest format has added.
 func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: Format}}})
+	for _, name := range []string{"six/kept", "six/dropped", "six/replaced"} {
+		h.write(&wire.Batch{}, setPublic(name), changeRepo(&wire.SetRepo{Name: name, Source: new("old/" + name)}))
+		h.index(&wire.Commit{Id: "c1"}, name)
+		h.index(&wire.Commit{Id: "c1"}, name+":refs/tags/v1")
+	}
+	require.Empty(h.t, h.refusal(changeRepo(&wire.SetRepo{Name: "six/kept", Source: new("kept"), KeepRefs: true})))
+	require.Empty(h.t, h.refusal(changeRepo(&wire.SetRepo{Name: "six/dropped", Source: new("dropped"), DropRefs: true})))
+	replace := h.prepare("six/replaced", &wire.Commit{Id: "c2"})
+	replace.GetAccept().DropRefs = true
+	require.Empty(h.t, h.refusal(replace))
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.
