@@ -49,6 +49,6 @@ Between them, pushes delete files and copy others by id, and the log's floor pas
 
 ## Cost, and what is left
 
-Deleted content stays on a damaged repository's shards until it is healed or deleted. A monorepo is on all of them, so `SpurReposDamaged` is also the alert for that.
+Deleted content stays on a damaged repository's shards until it is healed or deleted. A monorepo is on all of them, so `SpurReposDamaged` is also the alert for that. The hold [has since been narrowed](bugs/damage-keeps-all-deleted-content.md).
 
 After the loss of both manifests, a shard doesn't know which pushes were pending at its older checkpoint. One that neither checkpoint had staged is not read again, and its repository needs a full push.

@@ -3221,6 +3221,8 @@ type GetCheckpointsResponse struct {
 	Damaged []byte `protobuf:"bytes,25,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// A damaged repository may need any content of this shard, so none may be deleted.
 	Healing bool `protobuf:"varint,26,opt,name=healing,proto3" json:"healing,omitempty"`
+	// No repository has been damaged or healed since the snapshot horizon, so their trees name all that they need.
+	DamageIsOld bool `protobuf:"varint,540,opt,name=damage_is_old,json=damageIsOld,proto3" json:"damage_is_old,omitempty"`
 	// As in Checkpoints.
 	KeptFiles []*CheckpointFile `protobuf:"bytes,27,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
 	// While the shard's parent is live: that one's checkpoints, from which a replica can be cut, and its Renewal.
@@ -3365,6 +3367,13 @@ func (x *GetCheckpointsResponse) GetDamaged() []byte {
 func (x *GetCheckpointsResponse) GetHealing() bool {
 	if x != nil {
 		return x.Healing
+	}
+	return false
+}
+
+func (x *GetCheckpointsResponse) GetDamageIsOld() bool {
+	if x != nil {
+		return x.DamageIsOld
 	}
 	return false
 }
@@ -3874,6 +3883,8 @@ type NodeReport struct {
 	TableRoom *uint64 `protobuf:"varint,230,opt,name=table_room,json=tableRoom,proto3,oneof" json:"table_room,omitempty"`
 	// By an owner's id, the part of table_room that it must leave to others. Owners that hold little aren't listed.
 	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The most that the tables of one of its replicas take.
+	LargestTable uint64 `protobuf:"varint,540,opt,name=largest_table,json=largestTable,proto3" json:"largest_table,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -3981,6 +3992,13 @@ func (x *NodeReport) GetTableRoomForOthers() map[uint32]uint64 {
 		return x.TableRoomForOthers
 	}
 	return nil
+}
+
+func (x *NodeReport) GetLargestTable() uint64 {
+	if x != nil {
+		return x.LargestTable
+	}
+	return 0
 }
 
 func (x *NodeReport) GetChargedUs() uint64 {
@@ -5342,7 +5360,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12!\n" +
 	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xb7\x05\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xdc\x05\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -5361,7 +5379,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vany_damaged\x18\x18 \x01(\bR\n" +
 	"anyDamaged\x12\x18\n" +
 	"\adamaged\x18\x19 \x01(\fR\adamaged\x12\x18\n" +
-	"\ahealing\x18\x1a \x01(\bR\ahealing\x123\n" +
+	"\ahealing\x18\x1a \x01(\bR\ahealing\x12#\n" +
+	"\rdamage_is_old\x18\x9c\x04 \x01(\bR\vdamageIsOld\x123\n" +
 	"\n" +
 	"kept_files\x18\x1b \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\x12&\n" +
 	"\x05seeds\x18\x1e \x03(\v2\x10.spur.CheckpointR\x05seeds\x122\n" +
@@ -5398,7 +5417,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xcc\x04\n" +
+	"standingIn\"\xf2\x04\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5413,7 +5432,8 @@ const file_cluster_proto_rawDesc = "" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12#\n" +
 	"\n" +
 	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\\\n" +
-	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12\x1d\n" +
+	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12$\n" +
+	"\rlargest_table\x18\x9c\x04 \x01(\x04R\flargestTable\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +

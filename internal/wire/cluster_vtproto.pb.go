@@ -3039,6 +3039,18 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DamageIsOld {
+		i--
+		if m.DamageIsOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Format != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
 		i--
@@ -3722,6 +3734,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.LargestTable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestTable))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Unreached {
 		i--
@@ -6101,6 +6120,9 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 	if m.Format != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
+	if m.DamageIsOld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6315,6 +6337,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Unreached {
 		n += 3
+	}
+	if m.LargestTable != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestTable))
 	}
 	if len(m.TableRoomForOthers) > 0 {
 		for k, v := range m.TableRoomForOthers {
@@ -14667,6 +14692,26 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamageIsOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DamageIsOld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16075,6 +16120,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unreached = bool(v != 0)
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestTable", wireType)
+			}
+			m.LargestTable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestTable |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TableRoomForOthers", wireType)

@@ -3559,6 +3559,8 @@ type Checkpoints struct {
 	KeptFiles []*CheckpointFile `protobuf:"bytes,3,rep,name=kept_files,json=keptFiles,proto3" json:"kept_files,omitempty"`
 	// For a half of a split shard, until its second checkpoint: the floor that its parent had when the split began.
 	InheritedFloor uint64 `protobuf:"varint,10,opt,name=inherited_floor,json=inheritedFloor,proto3" json:"inherited_floor,omitempty"`
+	// Its parent's segments have joined kept_files since its last checkpoint. From format 6.
+	InheritedFiles bool `protobuf:"varint,540,opt,name=inherited_files,json=inheritedFiles,proto3" json:"inherited_files,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3619,6 +3621,13 @@ func (x *Checkpoints) GetInheritedFloor() uint64 {
 		return x.InheritedFloor
 	}
 	return 0
+}
+
+func (x *Checkpoints) GetInheritedFiles() bool {
+	if x != nil {
+		return x.InheritedFiles
+	}
+	return false
 }
 
 type CommitCheckpoint struct {
@@ -6857,14 +6866,15 @@ const file_log_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x1c\n" +
-	"\tinherited\x18\x05 \x01(\bR\tinherited\"\xab\x01\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"\xd5\x01\n" +
 	"\vCheckpoints\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x123\n" +
 	"\n" +
 	"kept_files\x18\x03 \x03(\v2\x14.spur.CheckpointFileR\tkeptFiles\x12'\n" +
 	"\x0finherited_floor\x18\n" +
-	" \x01(\x04R\x0einheritedFloor\"\xd0\x01\n" +
+	" \x01(\x04R\x0einheritedFloor\x12(\n" +
+	"\x0finherited_files\x18\x9c\x04 \x01(\bR\x0einheritedFiles\"\xd0\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +

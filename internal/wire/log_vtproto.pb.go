@@ -3408,6 +3408,18 @@ func (m *Checkpoints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InheritedFiles {
+		i--
+		if m.InheritedFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.InheritedFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedFloor))
 		i--
@@ -7514,6 +7526,9 @@ func (m *Checkpoints) SizeVT() (n int) {
 	}
 	if m.InheritedFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedFloor))
+	}
+	if m.InheritedFiles {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17100,6 +17115,26 @@ func (m *Checkpoints) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InheritedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,9 +15,14 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [After git init, a shared folder kept a deleted secret](git-init-kept-a-deleted-secret.md)
 - [Copies of a fork's work were published](copies-of-a-fork-were-published.md)
 - [Ordinary work was refused as a fork's](own-work-was-refused.md)
+- [A half that was cut from a seed again stayed missing](half-cut-from-a-seed-is-too-old.md)
+- [A split made a repaired bundle count as needed again](split-makes-a-repaired-bundle-needed.md)
 - [The order of results spelt out revoked paths](order-spelt-out-revoked-paths.md)
 - [A busy mirror never updated its refs](a-busy-mirror-left-its-refs.md)
 - [A fork took an absent mirror's URL and its readers](a-fork-took-an-absent-url.md)
+- [A backup told nobody of a bad file in one of two checkpoints](backup-is-silent-on-one-bad-checkpoint.md)
+- [A checkpoint that got 5xx kept its shard missing](unread-checkpoint-keeps-a-shard-missing.md)
+- [A loss in mid-split made every backup fail](stuck-parent-stops-backups.md)
 - [A lost repository broke off an export](a-lost-repository-broke-an-export.md)
 - [A fork without traces was published](a-fork-without-traces-was-published.md)
 - [A former source's refs stayed](a-former-sources-refs-stayed.md)
@@ -32,6 +37,11 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Main named the wrong commit](main-named-the-wrong-commit.md)
 - [One ref that couldn't be fetched stopped all others](one-bad-ref-stopped-all.md)
 - [Repositories that swapped names kept the wrong ones](swapped-names-stayed.md)
+- [A split got pushes refused once the tables were over half full](split-gets-pushes-refused.md)
+- [Edited-out text stayed public](edited-out-text-stayed-public.md)
+- [Everyday git deleted refs](everyday-git-deleted-refs.md)
+- [Main named the wrong commit](main-named-the-wrong-commit.md)
+- [One damaged repository kept all deleted content on its shards](damage-keeps-all-deleted-content.md)
 - [Two machines replaced a folder](two-machines-replaced-a-folder.md)
 - [A double click revoked two tokens](a-double-click-revoked-two-tokens.md)
 - [A double click signed the user out, or wiped a new token's secret](a-double-click-signed-out.md)

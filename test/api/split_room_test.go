@@ -10,12 +10,10 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestASplitRefusesNoPushThatWouldFitWithoutIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a split gets pushes refused once the tables are over half full")
 	c := harness.Up(t, "--shards", "2", "--nodes", "1", "--replicas", "1", "--table-mib", "1")
 	large := contract.Push{Repo: "o/large", Commit: "1", Full: true}
 	for i := range 2500 {

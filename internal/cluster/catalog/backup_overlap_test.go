@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestABackupThatIsCutOffErasesNothingOfAFinishedOne(t *testing.T) {
@@ -97,7 +96,6 @@ func TestAFirstBackupThatIsAlwaysCutShortEnds(t *testing.T) {
 }
 
 func TestABackupReportsABadFileOfOneOfAShardsCheckpoints(t *testing.T) {
-	knownbug.Expect(t, "a backup that meets a bad file in only the newest checkpoint starts no repair")
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		id := c.begin(admin, 0).Cluster.Id

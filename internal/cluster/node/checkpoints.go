@@ -60,6 +60,7 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if len(kept.List) > 0 {
 		parent = kept.List[0]
 	}
+	needless := r.hold.needlessFiles() // Before the save, which then has what was needed of them.
 	saved, err := r.engine.Save(ctx)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	}
 	commit := &wire.CommitCheckpoint{}
 	if kept.Healing || r.holdsContent() || len(r.listObstacles()) > 0 {
-		commit.Keep = filesToKeep(kept, saved.Files, r.ownCheckpoints[:])
+		commit.Keep = filesToKeep(kept, saved.Files, r.ownCheckpoints[:], needless...)
 	}
 	if err := r.upload(trickle.With(ctx), store, saved, kept.Head, parent, commit); err != nil {
 		return err

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ const (
 	longestHealPause = 10 * time.Minute
 )
 
-// contentHold is a replica's part in the rule that a shard with a damaged repository deletes nothing.
+// contentHold is a replica's part in the rule that a shard with a damaged repository deletes nothing that may heal it.
 //
 // A merge drops content that has no location. That is safe only while the replica has all the locations that the log
 // implies. It lacks some if it has gone on without a push, or if its folder comes from a salvage or from a replica that did so.
@@ -34,12 +35,16 @@ const (
 // The same goes for the store. A checkpoint that the replica didn't make itself may have content that the replica never
 // had, as in a segment that was absent when it was restored. So it names those segments in each checkpoint that it commits, and the catalog
 // keeps them. Whenever the store gives one, the replica puts it among what it has rescued, where refills look too.
+//
+// If the damage lasts, the hold narrows: see narrow.go.
 type contentHold struct {
 	mu sync.Mutex
 	// release is nil while merges may drop content.
 	release func()
 	// calls counts those of holdContent, so that no answer from before the last one ends the hold.
 	calls int
+	// needless is nil unless the hold has narrowed. It then names the segments that needn't be kept.
+	needless map[string]bool
 }
 
 // holdContent keeps all the replica's content, until no repository can need more than its locations say.
@@ -47,10 +52,27 @@ func (r *replica) holdContent() {
 	r.hold.mu.Lock()
 	defer r.hold.mu.Unlock()
 	r.hold.calls++
-	if r.hold.release == nil {
+	switch {
+	case r.hold.release == nil:
 		r.hold.release = r.engine.HoldContent()
 		r.tasks.Go(r.heal)
+	case r.hold.needless != nil:
+		r.hold.replace(r.engine.HoldContent())
+		r.hold.needless = nil
 	}
+}
+
+// replace takes a hold that has begun, so that there is no moment without one. The caller holds mu.
+func (h *contentHold) replace(release func()) {
+	h.release()
+	h.release = release
+}
+
+// needlessFiles names the segments that a narrowing has found to heal nothing.
+func (h *contentHold) needlessFiles() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.needless))
 }
 
 func (r *replica) holdsContent() bool {
@@ -73,7 +95,7 @@ func (h *contentHold) end(calls int) bool {
 		return false
 	}
 	h.release()
-	h.release = nil
+	h.release, h.needless = nil, nil
 	return true
 }
 
@@ -84,6 +106,7 @@ func (r *replica) heal() {
 		return
 	}
 	var due healSchedule
+	var narrowing narrower
 	fetched := map[string]bool{}
 	for {
 		calls := r.hold.callsSoFar()
@@ -97,6 +120,9 @@ func (r *replica) heal() {
 		case log.AnyDamaged && due.isDue(log.LastLoss):
 			r.attempt("repair", func() error { return r.fetchKept(log.KeptFiles, fetched) })
 			due.postpone()
+		}
+		if log.GetHealing() && log.DamageIsOld {
+			r.attempt("repair", func() error { return r.narrowIfDue(&narrowing) })
 		}
 		if !wait.Sleep(r.ctx, jitter(min(healEvery, r.feed.CheckpointEvery))) {
 			return
@@ -118,7 +144,12 @@ func (r *replica) hasOlderPushPending() bool {
 // fetchKept rescues those of some files that the store gives. It passes over the ids in fetched, and adds to them.
 func (r *replica) fetchKept(files []*wire.CheckpointFile, fetched map[string]bool) error {
 	folder := aside.Rescued(r.dir)
+	needless := r.hold.needlessFiles()
 	for _, file := range files {
+		if slices.Contains(needless, file.Name) {
+			delete(fetched, file.ID()) // It was removed, and a whole hold would want it again.
+			continue
+		}
 		if fetched[file.ID()] {
 			continue
 		}
@@ -139,9 +170,11 @@ func (r *replica) fetchKept(files []*wire.CheckpointFile, fetched map[string]boo
 
 // filesToKeep returns CommitCheckpoint.keep for a healing shard's next checkpoint, which has the files saved. That
 // has all the needed content of the checkpoints own, which the same replica made. So the list doesn't grow with its merges.
-func filesToKeep(log *wire.GetCheckpointsResponse, saved, own []string) (ids []string) {
+func filesToKeep(log *wire.GetCheckpointsResponse, saved, own []string, needless ...string) (ids []string) {
 	for _, file := range log.KeptFiles {
-		ids = append(ids, file.ID())
+		if !slices.Contains(needless, file.Name) {
+			ids = append(ids, file.ID())
+		}
 	}
 	for _, c := range log.List {
 		if slices.Contains(own, c.Id) {

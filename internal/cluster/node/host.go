@@ -46,11 +46,14 @@ type host struct {
 	unrestorable atomic.Bool
 	// unbuilt says that the last attempt to prepare the folder failed, and not for damage, which any other process would meet too.
 	unbuilt atomic.Bool
+	// checkpointStore is what restores and salvages read.
+	checkpointStore *impatientStore
 }
 
 func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host {
 	ctx, cancel := context.WithCancel(ctx)
 	h := &host{feed: f, cluster: cluster, number: number, dir: f.shardDir(number), ctx: ctx, cancel: cancel, done: make(chan struct{})}
+	h.checkpointStore = newImpatientStore(f.Store, h.probeStore)
 	h.descent = descentOf(f.assignment.Load().GetCluster(), number)
 	return h
 }

@@ -254,6 +254,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 	return r.retry(r.ctx, "apply", func() error {
 		for _, needed := range s.needs {
 			if needed.push.ToDamaged {
+				r.holdContent()
 				r.engine.LeaveOutLacking(needed.push)
 			}
 			if needed.lostAt.Load() != 0 {

@@ -85,7 +85,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
-		report.TableRoom = n.tableRoom()
+		report.TableRoom, report.LargestTable = n.tableRoom()
 		report.TableRoomForOthers = *n.roomForOthers.Load()
 		reportsSent.Inc()
 		if send(report) != nil {

@@ -73,6 +73,7 @@ func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
 	r.unrestorable.Store(false)
 	if err == nil {
 		r.unfit = nil
+		r.checkpointStore.forgetAll()
 	}
 	return kept, err
 }
@@ -160,7 +161,7 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 	}
 	defer lane.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.ReplaceAfter(r.ctx, r.feed.Store, list, r.spares(), r.dir, prepare)
+	bad, err := checkpoint.ReplaceAfter(r.ctx, r.checkpointStore, list, r.spares(), r.dir, prepare)
 	r.isNew = err == nil
 	if len(bad) == 0 {
 		return err

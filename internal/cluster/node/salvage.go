@@ -46,7 +46,7 @@ func (h *host) mendFromSpares(kept *wire.GetCheckpointsResponse) error {
 
 // openRemains opens in dir all that can be had of a checkpoint.
 func (h *host) openRemains(ctx context.Context, c *wire.Checkpoint, dir string) (*shard.Shard, *shard.Loss, error) {
-	if err := checkpoint.Salvage(ctx, h.feed.Store, c, h.spares(), dir); err != nil {
+	if err := checkpoint.Salvage(ctx, h.checkpointStore, c, h.spares(), dir); err != nil {
 		return nil, nil, err
 	}
 	return shard.Salvage(dir, h.feed.table, h.spares())

@@ -43,26 +43,29 @@ func (n *Node) tableLimit() uint64 {
 	return min(n.TableLimit, n.MachineTableLimit/uint64(processes))
 }
 
+// replicasTakingRoom has, of a parent and its halves, only what serves. The leader bounds the rest.
 func (n *Node) replicasTakingRoom() (replicas []*replica) {
+	cluster := n.assignment.Load().GetCluster()
 	for _, h := range *n.hosted.Load() {
-		if r := h.open.Load(); r != nil {
+		if r := h.open.Load(); r != nil && cluster.Serving().Has(h.number) {
 			replicas = append(replicas, r)
 		}
 	}
 	return replicas
 }
 
-// tableRoom returns NodeReport.table_room.
-func (n *Node) tableRoom() *uint64 {
+// tableRoom returns NodeReport.table_room and largest_table.
+func (n *Node) tableRoom() (room *uint64, largest uint64) {
 	var used uint64
 	for _, r := range n.replicasTakingRoom() {
-		used += r.engine.Stats().TableBytes
+		bytes := r.engine.Stats().TableBytes
+		used, largest = used+bytes, max(largest, bytes)
 	}
 	limit := n.tableLimit()
 	tableBytes.Set(float64(used))
 	tableLimit.Set(float64(limit))
 	if limit == 0 {
-		return nil
+		return nil, largest
 	}
-	return new(blurredRoom(limit, used))
+	return new(blurredRoom(limit, used)), largest
 }

@@ -128,6 +128,9 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 			slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
 		case err == nil && !proved && !config.Restore:
 			return c.result(), ErrUnproved
+		case err == nil && !config.Restore:
+			c.reportFlawed(ctx)
+			return c.result(), nil
 		default:
 			return c.result(), err
 		}

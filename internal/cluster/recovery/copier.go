@@ -77,6 +77,8 @@ type copier struct {
 	mu sync.Mutex
 	// lacking holds what it lacks in this pass, and why.
 	lacking map[string]error
+	// flawed lists the shards of whose checkpoints it lacks any file in this pass.
+	flawed []uint32
 	// salvaged holds the damaged objects that a restore has copied as they are, in any pass.
 	salvaged map[string]error
 }
@@ -138,7 +140,7 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 
 // listAndCopy makes one pass, and leaves in lacking what h needs and neither store has.
 func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
-	c.lacking, c.reliedOn = map[string]error{}, nameSet{}
+	c.lacking, c.flawed, c.reliedOn = map[string]error{}, nil, nameSet{}
 	c.marksAtListing, err = archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
@@ -289,7 +291,7 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 	// The catalog's own checkpoint only saves storing its files anew each time, so the backup can do without it.
 	if kept := v.Checkpoints(nil); len(kept) > 0 {
 		copies.Go(func() error {
-			err := c.copyCheckpoints(ctx, kept[:1])
+			_, err := c.copyCheckpoints(ctx, kept[:1])
 			if err == nil {
 				own = kept[0]
 			}
@@ -304,7 +306,13 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
 			c.shardOf[what] = shard
-			copies.Go(func() error { return c.note(ctx, what, c.copyCheckpoints(ctx, kept)) })
+			copies.Go(func() error {
+				flawed, err := c.copyCheckpoints(ctx, kept)
+				if flawed {
+					c.noteFlawed(shard)
+				}
+				return c.note(ctx, what, err)
+			})
 		}
 	}
 	err = copies.Wait()

@@ -31,7 +31,8 @@ func badFiles(err error) []string {
 
 // copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough,
 // unless a backup is left with a bad file: the cluster must hear of that before its next checkpoints share it.
-func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
+// flawed reports that some file is bad all the same.
+func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) (flawed bool, _ error) {
 	outcomes := map[string]error{}
 	var damage error
 	whole, leavesBadFile := false, false
@@ -44,7 +45,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 				outcomes[file.ID()] = err
 			}
 			if err != nil && !c.isObjectsFault(ctx, err) {
-				return err
+				return false, err
 			}
 			failures = errors.Join(failures, err)
 			leavesBadFile = leavesBadFile || err != nil && c.spoilt.has(file.ID())
@@ -53,7 +54,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 		damage = errors.Join(damage, failures)
 	}
 	if whole && (c.Restore || !leavesBadFile) {
-		return nil
+		return damage != nil, nil
 	}
 	var files []string
 	for _, file := range kept[0].Files {
@@ -61,7 +62,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 			files = append(files, file.ID())
 		}
 	}
-	return &checkpointDamage{cause: damage, files: files}
+	return true, &checkpointDamage{cause: damage, files: files}
 }
 
 func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {

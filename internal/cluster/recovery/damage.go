@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -50,4 +51,21 @@ func ReportDamage(ctx context.Context, store objstore.Store, failure error) erro
 	}
 	return fmt.Errorf("%w\nThe cluster has been told, and begins the repair within seconds, or when it next starts. "+
 		"Try again in a minute, once `spur status` shows no repairs", failure)
+}
+
+func (c *copier) noteFlawed(shard uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flawed = append(c.flawed, shard)
+}
+
+// reportFlawed asks the cluster to repair the shards that are down to one whole checkpoint. The backup is good without that.
+func (c *copier) reportFlawed(ctx context.Context) {
+	if len(c.flawed) == 0 {
+		return
+	}
+	slog.Warn("one checkpoint of some shards has a bad file in the cluster's store; the backup has the other", "shards", c.flawed)
+	if err := archive.WriteSuspects(ctx, c.From, c.cluster, archive.Suspects{Shards: c.flawed}); err != nil {
+		slog.Warn("the cluster can't be told of that, so only its scrub will repair them", "error", err)
+	}
 }

@@ -284,7 +284,7 @@ func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 
 // needs reports whether a blob is pinned or may have a location at some kept epoch. The caller holds write.
 func (s *Shard) needs(id blob.ID) bool {
-	return s.holds > 0 || s.progress.hasGap() || s.pins[id] > 0 || s.current.stack.Find(id, nil).Tiers() != 0
+	return s.isHeld(id) || s.progress.hasGap() || s.pins[id] > 0 || s.current.stack.Find(id, nil).Tiers() != 0
 }
 
 // keptDoc is a doc of a merge's output.

@@ -106,6 +106,7 @@ type Shard struct {
 	refiled      int
 	hugePushes   int // counts those among staged
 	holds        int // see HoldContent
+	blobHolds    []*blobHold
 
 	// keepsOnly is set while Cut has the shard. Merges then drop all other blobs.
 	keepsOnly func(blob.ID) bool

@@ -12,7 +12,7 @@ import (
 type Suspects struct {
 	// Objects names bundles and trees.
 	Objects []string `json:"objects,omitempty"`
-	// Shards lists those that have no whole checkpoint.
+	// Shards lists those that have a bad checkpoint.
 	Shards []uint32 `json:"shards,omitempty"`
 	// Catalog is set if the catalog's checkpoints and the archive don't lead to the log's end.
 	Catalog bool `json:"catalog,omitempty"`

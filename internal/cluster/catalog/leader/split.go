@@ -31,6 +31,8 @@ type splitter struct {
 	view *state.View
 	// obstacle is the first that has been met.
 	obstacle wire.SplitObstacle
+	// open counts each process's shards whose split has begun, and that aren't retired.
+	open map[*node]uint64
 }
 
 // split returns how far splits may advance, or nil if they can't now. It is called once the round's repairs are planned.
@@ -40,7 +42,12 @@ func (p *planner) split(v *state.View) *wire.Splits {
 	if !cluster.IsGrowing() {
 		return nil
 	}
-	s, done := &splitter{planner: p, view: v}, cluster.Splits
+	s, done := &splitter{planner: p, view: v, open: map[*node]uint64{}}, cluster.Splits
+	for parent := done.GetRetired(); parent < done.GetBegun(); parent++ {
+		for _, n := range p.nodesOf(parent) {
+			s.open[n]++
+		}
+	}
 	next := &wire.Splits{}
 	next.Retired = s.advance(done.GetRetired(), done.GetSwitched(), s.retire)
 	next.Switched = s.advance(done.GetSwitched(), done.GetBegun(), s.switchOver)
@@ -88,11 +95,21 @@ func (s *splitter) begin(shard uint32) bool {
 	if slices.ContainsFunc(set.nodes, lacksRoom) {
 		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
 	}
+	if slices.ContainsFunc(set.nodes, s.lacksTableRoom) {
+		return false // That ends by itself, with the splits that are open.
+	}
 	for _, n := range set.nodes {
 		n.disk.incoming += 2
+		s.open[n]++
 	}
 	set.settled = false // It must not begin to move in this entry.
 	return true
+}
+
+// lacksTableRoom reports whether one more split would take a process's tables past their limit. Pushes don't pay for a split's second copy,
+// so it is paid for here. One split may always go on: it takes the memory that is set apart for merging its shard.
+func (s *splitter) lacksTableRoom(n *node) bool {
+	return s.open[n] > 0 && n.tableRoom != nil && *n.tableRoom < (s.open[n]+1)*n.largestTable
 }
 
 // switchOver waits until all replicas of both halves serve, so that answers can lose as much after it as before.
@@ -113,7 +130,7 @@ func (s *splitter) switchOver(parent uint32) bool {
 func (s *splitter) retire(parent uint32) bool {
 	halves := s.meta.Cluster.Live().Halves(parent)
 	switch {
-	case !s.view.IsSound(halves[0]) || !s.view.IsSound(halves[1]):
+	case !s.view.MayLoseParent(halves[0]) || !s.view.MayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	case !s.switchOver(parent) || !s.view.MayRetire(parent):
 		return false

@@ -125,7 +125,11 @@ func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool
 		touched.And(v.meta.Cluster.Live().Overlapping(roaring.BitmapOf(shards...)))
 	}
 	for _, shard := range touched.ToArray() {
-		if kept := v.Checkpoints(&shard); len(kept) == 0 || kept[len(kept)-1].Epoch < settled {
+		kept := v.Checkpoints(&shard)
+		if parent, ok := v.meta.Cluster.LiveParent(shard); ok && len(kept) == 0 {
+			kept = v.Checkpoints(&parent) // A half is cut from those.
+		}
+		if len(kept) == 0 || kept[len(kept)-1].Epoch < settled {
 			return true
 		}
 	}

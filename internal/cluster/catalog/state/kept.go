@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -35,12 +36,9 @@ func (t *txn) keepLost(push *wire.LostPush) {
 // noRepo stands for the repositories of a kept bundle whose pushes' rows don't name them.
 const noRepo = 0
 
-// keepBundlesOf keeps every bundle that has a slice for a shard which was just salvaged, if any repository is damaged. The shard
+// keepBundlesOf keeps every bundle that has a slice for a shard which was just salvaged. The shard
 // doesn't read them all again: a lost manifest takes with it the list of the pushes that were pending.
 func (t *txn) keepBundlesOf(shard uint32) {
-	if t.damage.current.IsEmpty() {
-		return
-	}
 	all := &wire.LostPush{Repo: noRepo}
 	for push := range t.pushesWithBundles() {
 		touched, err := push.ShardsIn(t.meta.Cluster.Live())
@@ -56,6 +54,7 @@ func (t *txn) keepBundlesOf(shard uint32) {
 		}
 	}
 	t.keepLost(all)
+	t.releaseKeptLater() // Any damage may show only as the shard replays the log.
 }
 
 // pushesWithBundles yields each push whose bundles are held for shards. Of a settled one it knows only those and its shards.
@@ -166,7 +165,7 @@ func (t *txn) keepFiles(c *wire.CommitCheckpoint) (kept []*wire.CheckpointFile) 
 		wanted[id] = true
 	}
 	for _, file := range before.KeptFiles {
-		if wanted[file.ID()] {
+		if wanted[file.ID()] || before.InheritedFiles && c.Checkpoint != nil { // Its uploader may have read the row before those came.
 			delete(wanted, file.ID())
 			kept = append(kept, file)
 			continue
@@ -188,4 +187,25 @@ func (t *txn) keepFiles(c *wire.CommitCheckpoint) (kept []*wire.CheckpointFile) 
 		}
 	}
 	return kept
+}
+
+// inheritFiles adds a retiring parent's segments to a half's kept files. They may have a push that the half went on without.
+func (t *txn) inheritFiles(half uint32, parent *wire.Checkpoints) {
+	files := slices.Clone(parent.KeptFiles)
+	for _, c := range parent.List {
+		files = append(files, c.Files...)
+	}
+	row := t.checkpointsRow(&half)
+	for _, file := range files {
+		isKept := slices.ContainsFunc(row.KeptFiles, func(kept *wire.CheckpointFile) bool { return kept.ID() == file.ID() })
+		if isKept || !strings.HasSuffix(file.Name, ".seg") {
+			continue
+		}
+		row.KeptFiles = append(row.KeptFiles, file)
+		for _, part := range file.Parts {
+			t.hold(holdsOn(part).id(half), &wire.Hold{})
+		}
+	}
+	row.InheritedFiles = true
+	t.put(checkpointKey(&half), row)
 }

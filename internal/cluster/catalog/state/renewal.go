@@ -40,7 +40,7 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	resp := &wire.GetCheckpointsResponse{
 		List: row.List, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(row), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker, Format: v.meta.Format,
-		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles,
+		AnyDamaged: !v.damage.current.IsEmpty(), Healing: v.isHealing(req.Shard), KeptFiles: row.KeptFiles, DamageIsOld: !v.hasRecentDamage(),
 	}
 	v.addSplit(req.Shard, resp)
 	resp.HeadWriter = archive.WriterOf(v.meta.Leader)

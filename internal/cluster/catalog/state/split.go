@@ -26,15 +26,37 @@ func (v *View) MayBegin(shard uint32) bool {
 	return isWanted && cluster.Slicing().Has(shard) && v.IsSound(shard)
 }
 
-// MayRetire reports whether a shard may go, once all lower ones have. Its halves must be restorable without it, and nothing may need its content.
+// MayRetire reports whether a shard may go, once all lower ones have. Its halves must be restorable without it.
 func (v *View) MayRetire(shard uint32) bool {
 	cluster := v.meta.Cluster
 	for _, half := range cluster.Live().Halves(shard) {
-		if len(v.Checkpoints(&half)) < keptCheckpoints || !v.IsSound(half) {
+		if len(v.Checkpoints(&half)) < keptCheckpoints || !v.MayLoseParent(half) {
 			return false
 		}
 	}
 	return shard < cluster.Splits.GetSwitched()
+}
+
+// MayLoseParent reports whether no repair keeps a half's parent from going.
+//
+// Damage usually does. But a parent may be stuck for good on a loss that its halves are past, and would hold up
+// backups and the log's floor. From format 6 it goes then, and its halves inherit what may heal a repository.
+func (v *View) MayLoseParent(half uint32) bool {
+	if v.HasFormat(6) && v.someParentNeedsRepair() {
+		return v.Renewal(&half) == nil && !v.hasRecentDamage()
+	}
+	return v.IsSound(half)
+}
+
+// someParentNeedsRepair looks at all that searches have left, since parents retire in order.
+func (v *View) someParentNeedsRepair() bool {
+	splits := v.meta.Cluster.GetSplits()
+	for parent := splits.GetRetired(); parent < splits.GetSwitched(); parent++ {
+		if v.Renewal(&parent) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // IsSound reports whether a shard's checkpoints can be relied on, and no repository is damaged or has been since the snapshot horizon.
@@ -81,6 +103,11 @@ func (t *txn) beginSplit(parent uint32) {
 
 // retire drops a parent's rows. Its objects stay held until the snapshot horizon, which waits for the log's archive.
 func (t *txn) retire(parent uint32) {
+	if !t.damage.current.IsEmpty() {
+		for _, half := range t.meta.Cluster.Live().Halves(parent) {
+			t.inheritFiles(half, t.checkpointsRow(&parent))
+		}
+	}
 	t.keepFiles(&wire.CommitCheckpoint{Shard: &parent})
 	t.moveHolds(t.Checkpoints(&parent), &wire.Checkpoint{})
 	t.delete(checkpointKey(&parent))
@@ -98,6 +125,8 @@ func (v *View) addSplit(shard uint32, resp *wire.GetCheckpointsResponse) {
 	cluster := v.meta.Cluster
 	if parent, ok := cluster.LiveParent(shard); ok && cluster.Live().Has(shard) {
 		resp.Seeds, resp.SeedsRenewal = v.Checkpoints(&parent), v.Renewal(&parent)
+		// A replica that was cut from a seed starts there, and the log reaches back to that for the parent's sake.
+		resp.LogFloor = min(resp.LogFloor, v.floorOf(v.checkpointsRow(&parent)))
 		resp.SplitWaits = len(resp.List) < keptCheckpoints
 	}
 	if cluster.Live().Has(shard) {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,24 +17,30 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestACheckpointThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a shard whose only checkpoint gets 5xx stays missing")
-	c := launch(t, 1, 1, often)
+	c := start(t, 1, 1, often)
 	w := c.fill()
 	c.settleCheckpoints()
-	c.fail(c.copies(c.firstShardFiles(".seg")...)...)
+	mends := map[string]func(){}
+	for _, path := range c.copies(c.firstShardFiles(".seg")...) {
+		if mends[path] == nil {
+			mends[path] = c.failFor(path)
+		}
+	}
 	c.wipe(c.Members(harness.Shard)...)
 	c.requireAll(w, "o/both", "o/first")
+	for _, path := range c.objects("part1") { // An earlier checkpoint's equal copy has been collected.
+		if mend := mends[path]; mend != nil {
+			mend()
+		}
+	}
+	c.requireHealed(w)
 }
 
 func TestALossInMidSplitStopsNoBackup(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a parent that is stuck on a lost bundle makes every backup fail")
-	c := launch(t, 1, 1, "--checkpoint-every=1h")
+	c := start(t, 1, 1, "--checkpoint-every=1h")
 	w := world{"o/old": files("old", 8, 0), "o/new": files("new", 8, 0)}
 	c.pushFull("o/old", "1", w["o/old"])
 	c.splitFirst()
@@ -60,27 +67,51 @@ func TestALossInMidSplitStopsNoBackup(t *testing.T) {
 }
 
 func TestDeletedContentLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "one damaged repository keeps all deleted content on its shards")
-	c := launch(t, 1, 1, often)
+	c := start(t, 1, 1, often)
 	w := world{"o/lost": files("lost", 5, 0)}
 	c.kill(harness.Shard)
 	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
 	c.restart(harness.Gateway)
 	c.StartAll()
 	c.requireAll(w, "o/lost")
+	c.requireASecretLeaves(func() {})
+}
 
+// requireASecretLeaves pushes a file, calls meanwhile once checkpoints have it, and deletes it.
+func (c *cluster) requireASecretLeaves(meanwhile func()) {
 	secret := files("secret", 1, 0)
 	id, _ := blob.Hash([]byte(secret[0].Content))
 	holders := func() []string {
-		return slices.DeleteFunc(c.objects("part1"), func(path string) bool {
+		paths := slices.AppendSeq(c.objects("part1"), maps.Keys(harness.Files(c.Members(harness.Shard)[0].Dir)))
+		return slices.DeleteFunc(paths, func(path string) bool {
 			data, _ := os.ReadFile(path) // It may have been collected.
 			return !bytes.Contains(data, id[:])
 		})
 	}
 	c.pushFull("o/secret", "1", secret)
 	c.passFloor()
-	require.NotEmpty(t, holders())
-	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
-	c.Await("the deleted file to leave the checkpoints", func(context.Context) error { return none(holders()) })
+	require.NotEmpty(c.t, holders())
+	meanwhile()
+	require.NoError(c.t, c.admin.DeleteRepo(c.t.Context(), "o/secret"))
+	c.Await("the deleted file to leave the disk and the checkpoints", func(context.Context) error { return none(holders()) })
+}
+
+// The only copy of the damaged repository's shared files is one that no location names. A restart has the store keep the earlier segments.
+func TestWhatADamagedRepositoryNeedsStaysWhileOtherContentLeaves(t *testing.T) {
+	c := start(t, 1, 1, often)
+	shared, own := files("shared", 5, 0), files("own", 1, 0)
+	c.pushFull("o/upstream", "1", shared)
+	w := world{"o/lost": slices.Concat(shared, own)}
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.awaitSomeDamage()
+	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/upstream"))
+	c.requireASecretLeaves(func() { c.restart(harness.Shard) })
+
+	w["o/other"] = own
+	c.pushFull("o/other", "1", own)
+	c.restart(harness.Gateway) // So it tries to heal at once.
+	c.requireHealed(w)
 }
