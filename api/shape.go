@@ -29,6 +29,8 @@ const (
 	SplitAwaitsRoom = "room"
 	// SplitAwaitsRequests: an export or another long request still asks a shard that has been split.
 	SplitAwaitsRequests = "requests"
+	// SplitAwaitsCheckpoint: no replica of a new shard can store its checkpoint.
+	SplitAwaitsCheckpoint = "checkpoint"
 )
 
 // Zone is the shard processes that may all be lost at once, such as those of one data centre.

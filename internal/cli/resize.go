@@ -74,10 +74,11 @@ func (p *splitProgress) isNews(shards api.ShardStatus, now time.Time) bool {
 }
 
 var splitAdvice = map[string]string{
-	api.SplitAwaitsRepair:   "it waits until no repository is damaged and no checkpoint is being repaired",
-	api.SplitAwaitsReplicas: "it waits for a replica that is down or is being moved",
-	api.SplitAwaitsRoom:     "it waits for free space; add machines or disk",
-	api.SplitAwaitsRequests: "it waits for an export or another long request to end",
+	api.SplitAwaitsRepair:     "it waits until no repository is damaged and no checkpoint is being repaired",
+	api.SplitAwaitsReplicas:   "it waits for a replica that is down or is being moved",
+	api.SplitAwaitsRoom:       "it waits for free space; add machines or disk",
+	api.SplitAwaitsRequests:   "it waits for an export or another long request to end",
+	api.SplitAwaitsCheckpoint: "it waits for a checkpoint that can't be stored; check the machines' disks, and that they reach the store",
 }
 
 // describeSplit is for shards that have a Split.

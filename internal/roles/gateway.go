@@ -164,7 +164,8 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 			headroom.Widen()
 		}
 	}
-	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways})
+	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways, Stopping: ctx.Done()})
+	cfg.GatewayStays = feed.Stays
 	feed.Register(p.Server)
 	server := gateway.New(cfg)
 	server.Mount(mcpserver.Handler(server, version), web.Handler())

@@ -72,7 +72,7 @@ func (m *moving) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(config.Work)
-	config.Retire = func() error { return durable.WriteFile(filepath.Join(m.data, movedFile), []byte(target+"\n")) }
+	config.Retire = func() error { return m.retire(target) }
 	cluster, err := recovery.Move(ctx, config)
 	if errors.Is(err, recovery.ErrNotCurrent) {
 		return fmt.Errorf("%w.\nIf `spur up` was killed, start it, stop it with Ctrl-C, and run this again", err)
@@ -82,6 +82,14 @@ func (m *moving) run(ctx context.Context, out io.Writer) error {
 	}
 	m.report(out, cluster, target)
 	return nil
+}
+
+// retire keeps every release from starting the folder again.
+func (m *moving) retire(target string) error {
+	if err := m.settings.saveAs(m.data, retiredFormat); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(m.data, movedFile), []byte(target+"\n"))
 }
 
 // openStores returns the flags that name the store which the cluster is to have.

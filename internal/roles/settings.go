@@ -21,6 +21,8 @@ import (
 const (
 	settingsFile   = "up.json"
 	settingsFormat = 1
+	// retiredFormat is the same in a folder that `spur move` has retired. Releases that know no moves refuse it.
+	retiredFormat = -1
 	// maxProcesses of one role on one machine leaves room below a system's usual limits.
 	maxProcesses = 900
 )
@@ -81,7 +83,7 @@ func loadSettings(dir string) (*settings, error) {
 	if last.Format > settingsFormat {
 		return nil, release.TooNew(path, last.Format, settingsFormat)
 	}
-	if err != nil || last.Format != settingsFormat {
+	if err != nil || last.Format != settingsFormat && last.Format != retiredFormat {
 		return nil, fmt.Errorf("%s is damaged; remove it, and give the flags of the first run", path)
 	}
 	return last, nil
@@ -188,8 +190,10 @@ func (s *settings) validate() error {
 	return s.shape.validate()
 }
 
-func (s *settings) save(dir string) error {
-	s.Format = settingsFormat
+func (s *settings) save(dir string) error { return s.saveAs(dir, settingsFormat) }
+
+func (s *settings) saveAs(dir string, format int) error {
+	s.Format = format
 	text, err := json.MarshalIndent(s, "", "  ")
 	if err != nil {
 		return err

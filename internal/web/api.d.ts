@@ -182,7 +182,7 @@ declare namespace API {
     log: { leader_version: string };
     shards: {
       total: number; target: number; serving: number; replicated: number; merging: number; largest_bytes: number; advised?: number; without_room?: number;
-      split?: { shards: number; done: number; seconds_left: number; waits_for?: "repair" | "replicas" | "room" | "requests" };
+      split?: { shards: number; done: number; seconds_left: number; waits_for?: "repair" | "replicas" | "room" | "requests" | "checkpoint" };
     };
     repos: number;
     blobs: number;

@@ -91,6 +91,8 @@ const (
 	SplitObstacle_AWAITS_ROOM SplitObstacle = 3
 	// An export or another long request still asks the shard.
 	SplitObstacle_AWAITS_REQUESTS SplitObstacle = 4
+	// No replica of a half can store its checkpoint.
+	SplitObstacle_AWAITS_CHECKPOINT SplitObstacle = 5
 )
 
 // Enum value maps for SplitObstacle.
@@ -101,13 +103,15 @@ var (
 		2: "AWAITS_REPLICAS",
 		3: "AWAITS_ROOM",
 		4: "AWAITS_REQUESTS",
+		5: "AWAITS_CHECKPOINT",
 	}
 	SplitObstacle_value = map[string]int32{
-		"NO_OBSTACLE":     0,
-		"AWAITS_REPAIR":   1,
-		"AWAITS_REPLICAS": 2,
-		"AWAITS_ROOM":     3,
-		"AWAITS_REQUESTS": 4,
+		"NO_OBSTACLE":       0,
+		"AWAITS_REPAIR":     1,
+		"AWAITS_REPLICAS":   2,
+		"AWAITS_ROOM":       3,
+		"AWAITS_REQUESTS":   4,
+		"AWAITS_CHECKPOINT": 5,
 	}
 )
 
@@ -4035,6 +4039,8 @@ type ReplicaReport struct {
 	Blobs        uint64 `protobuf:"varint,5,opt,name=blobs,proto3" json:"blobs,omitempty"`
 	ContentBytes uint64 `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	IndexBytes   uint64 `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// Its last attempt at a checkpoint that a split waits for has failed.
+	FailsSplitCheckpoint bool `protobuf:"varint,540,opt,name=fails_split_checkpoint,json=failsSplitCheckpoint,proto3" json:"fails_split_checkpoint,omitempty"`
 	// It has merges or sealing to do.
 	Merging bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
 	// The pushes that it has long failed to read, from a store that works.
@@ -4131,6 +4137,13 @@ func (x *ReplicaReport) GetIndexBytes() uint64 {
 		return x.IndexBytes
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetFailsSplitCheckpoint() bool {
+	if x != nil {
+		return x.FailsSplitCheckpoint
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetMerging() bool {
@@ -5442,7 +5455,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
 	"\v_free_bytesB\r\n" +
-	"\v_table_room\"\x87\x04\n" +
+	"\v_table_room\"\xbe\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5452,7 +5465,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05blobs\x18\x05 \x01(\x04R\x05blobs\x12#\n" +
 	"\rcontent_bytes\x18\x06 \x01(\x04R\fcontentBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\a \x01(\x04R\n" +
-	"indexBytes\x12\x18\n" +
+	"indexBytes\x125\n" +
+	"\x16fails_split_checkpoint\x18\x9c\x04 \x01(\bR\x14failsSplitCheckpoint\x12\x18\n" +
 	"\amerging\x18\b \x01(\bR\amerging\x12.\n" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
@@ -5565,13 +5579,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06STAGED\x10\x00\x12\r\n" +
 	"\tUNDER_WAY\x10\x01\x12\v\n" +
 	"\aFAILING\x10\x02\x12\x11\n" +
-	"\rLACKS_CONTENT\x10\x03*n\n" +
+	"\rLACKS_CONTENT\x10\x03*\x85\x01\n" +
 	"\rSplitObstacle\x12\x0f\n" +
 	"\vNO_OBSTACLE\x10\x00\x12\x11\n" +
 	"\rAWAITS_REPAIR\x10\x01\x12\x13\n" +
 	"\x0fAWAITS_REPLICAS\x10\x02\x12\x0f\n" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
-	"\x0fAWAITS_REQUESTS\x10\x042\xdc\f\n" +
+	"\x0fAWAITS_REQUESTS\x10\x04\x12\x15\n" +
+	"\x11AWAITS_CHECKPOINT\x10\x052\xc7\r\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -5605,7 +5620,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x12-\n" +
 	"\aMoveLog\x12\v.spur.Empty\x1a\x15.spur.MoveLogResponse\x12*\n" +
-	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12)\n" +
+	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12/\n" +
+	"\vRelayStatus\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x128\n" +
+	"\x0fRelayRepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12)\n" +
 	"\bRelayPin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12C\n" +
 	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse2B\n" +
 	"\aBundles\x127\n" +
@@ -5834,44 +5851,48 @@ var file_cluster_proto_depIdxs = []int32{
 	46,  // 101: spur.Catalog.FindObject:input_type -> spur.ObjectName
 	3,   // 102: spur.Catalog.MoveLog:input_type -> spur.Empty
 	95,  // 103: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	39,  // 104: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 105: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	57,  // 106: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	96,  // 107: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 108: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 109: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 110: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 111: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 112: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 113: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 114: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 115: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 116: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 117: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 118: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 119: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 120: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 121: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 122: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 123: spur.Catalog.Follow:output_type -> spur.Updates
-	62,  // 124: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	97,  // 125: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 126: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 127: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 128: spur.Catalog.Report:output_type -> spur.Feeders
-	59,  // 129: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61,  // 130: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	98,  // 131: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 132: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 133: spur.Catalog.FindObject:output_type -> spur.Empty
-	63,  // 134: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	97,  // 135: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	3,   // 136: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 137: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	58,  // 138: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 139: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	108, // [108:140] is the sub-list for method output_type
-	76,  // [76:108] is the sub-list for method input_type
+	3,   // 104: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	42,  // 105: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	39,  // 106: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 107: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	57,  // 108: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	96,  // 109: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 110: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 111: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 112: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 113: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 114: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 115: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 116: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 117: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 118: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 119: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 120: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 121: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 122: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 123: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 124: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 125: spur.Catalog.Follow:output_type -> spur.Updates
+	62,  // 126: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	97,  // 127: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 128: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 129: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 130: spur.Catalog.Report:output_type -> spur.Feeders
+	59,  // 131: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61,  // 132: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	98,  // 133: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 134: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 135: spur.Catalog.FindObject:output_type -> spur.Empty
+	63,  // 136: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	97,  // 137: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	59,  // 138: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	98,  // 139: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	3,   // 140: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 141: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	58,  // 142: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 143: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	110, // [110:144] is the sub-list for method output_type
+	76,  // [76:110] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name

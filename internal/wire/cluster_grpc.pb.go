@@ -49,6 +49,8 @@ const (
 	Catalog_FindObject_FullMethodName      = "/spur.Catalog/FindObject"
 	Catalog_MoveLog_FullMethodName         = "/spur.Catalog/MoveLog"
 	Catalog_RelaySubmit_FullMethodName     = "/spur.Catalog/RelaySubmit"
+	Catalog_RelayStatus_FullMethodName     = "/spur.Catalog/RelayStatus"
+	Catalog_RelayRepairTree_FullMethodName = "/spur.Catalog/RelayRepairTree"
 	Catalog_RelayPin_FullMethodName        = "/spur.Catalog/RelayPin"
 	Catalog_RelayShardsHave_FullMethodName = "/spur.Catalog/RelayShardsHave"
 )
@@ -99,6 +101,8 @@ type CatalogClient interface {
 	MoveLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
+	RelayStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
+	RelayRepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
 	RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	RelayShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error)
 }
@@ -409,6 +413,26 @@ func (c *catalogClient) RelaySubmit(ctx context.Context, in *Command, opts ...gr
 	return out, nil
 }
 
+func (c *catalogClient) RelayStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterStatus)
+	err := c.cc.Invoke(ctx, Catalog_RelayStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) RelayRepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Commit)
+	err := c.cc.Invoke(ctx, Catalog_RelayRepairTree_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -475,6 +499,8 @@ type CatalogServer interface {
 	MoveLog(context.Context, *Empty) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
 	RelaySubmit(context.Context, *Command) (*Result, error)
+	RelayStatus(context.Context, *Empty) (*ClusterStatus, error)
+	RelayRepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
 	RelayPin(context.Context, *PinRequest) (*Empty, error)
 	RelayShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error)
 	mustEmbedUnimplementedCatalogServer()
@@ -570,6 +596,12 @@ func (UnimplementedCatalogServer) MoveLog(context.Context, *Empty) (*MoveLogResp
 }
 func (UnimplementedCatalogServer) RelaySubmit(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelaySubmit not implemented")
+}
+func (UnimplementedCatalogServer) RelayStatus(context.Context, *Empty) (*ClusterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayStatus not implemented")
+}
+func (UnimplementedCatalogServer) RelayRepairTree(context.Context, *RepairTreeRequest) (*Commit, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayRepairTree not implemented")
 }
 func (UnimplementedCatalogServer) RelayPin(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayPin not implemented")
@@ -1088,6 +1120,42 @@ func _Catalog_RelaySubmit_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_RelayStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelayStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelayStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelayStatus(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_RelayRepairTree_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairTreeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelayRepairTree(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelayRepairTree_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelayRepairTree(ctx, req.(*RepairTreeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_RelayPin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PinRequest)
 	if err := dec(in); err != nil {
@@ -1234,6 +1302,14 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RelaySubmit",
 			Handler:    _Catalog_RelaySubmit_Handler,
+		},
+		{
+			MethodName: "RelayStatus",
+			Handler:    _Catalog_RelayStatus_Handler,
+		},
+		{
+			MethodName: "RelayRepairTree",
+			Handler:    _Catalog_RelayRepairTree_Handler,
 		},
 		{
 			MethodName: "RelayPin",

@@ -3901,6 +3901,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailsSplitCheckpoint {
+		i--
+		if m.FailsSplitCheckpoint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Unrehearsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unrehearsed))
 		i--
@@ -6402,6 +6414,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.Unrehearsed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unrehearsed))
+	}
+	if m.FailsSplitCheckpoint {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16613,6 +16628,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailsSplitCheckpoint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailsSplitCheckpoint = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,140 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReachRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its address.
+	Process       string `protobuf:"bytes,1,opt,name=process,proto3" json:"process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachRequest) Reset() {
+	*x = ReachRequest{}
+	mi := &file_feeder_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachRequest) ProtoMessage() {}
+
+func (x *ReachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feeder_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachRequest.ProtoReflect.Descriptor instead.
+func (*ReachRequest) Descriptor() ([]byte, []int) {
+	return file_feeder_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReachRequest) GetProcess() string {
+	if x != nil {
+		return x.Process
+	}
+	return ""
+}
+
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reached       bool                   `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_feeder_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_feeder_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_feeder_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reach) GetReached() bool {
+	if x != nil {
+		return x.Reached
+	}
+	return false
+}
+
+type GatewayState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has been told to stop, and serves only until its load balancer has turned away.
+	Stopping      bool `protobuf:"varint,1,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayState) Reset() {
+	*x = GatewayState{}
+	mi := &file_feeder_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayState) ProtoMessage() {}
+
+func (x *GatewayState) ProtoReflect() protoreflect.Message {
+	mi := &file_feeder_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayState.ProtoReflect.Descriptor instead.
+func (*GatewayState) Descriptor() ([]byte, []int) {
+	return file_feeder_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GatewayState) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 type LogVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log lacks that entry.
@@ -33,7 +167,7 @@ type LogVerdict struct {
 
 func (x *LogVerdict) Reset() {
 	*x = LogVerdict{}
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +179,7 @@ func (x *LogVerdict) String() string {
 func (*LogVerdict) ProtoMessage() {}
 
 func (x *LogVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +192,7 @@ func (x *LogVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogVerdict.ProtoReflect.Descriptor instead.
 func (*LogVerdict) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{0}
+	return file_feeder_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogVerdict) GetRolledBack() bool {
@@ -80,7 +214,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +226,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +239,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{1}
+	return file_feeder_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tick) GetUpdates() []*Update {
@@ -134,7 +268,7 @@ type StoredSlice struct {
 
 func (x *StoredSlice) Reset() {
 	*x = StoredSlice{}
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +280,7 @@ func (x *StoredSlice) String() string {
 func (*StoredSlice) ProtoMessage() {}
 
 func (x *StoredSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +293,7 @@ func (x *StoredSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSlice.ProtoReflect.Descriptor instead.
 func (*StoredSlice) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{2}
+	return file_feeder_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredSlice) GetObject() string {
@@ -193,7 +327,7 @@ type SliceRequest struct {
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +339,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +352,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{3}
+	return file_feeder_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SliceRequest) GetBundle() *BundleRef {
@@ -249,7 +383,7 @@ type SliceResponse struct {
 
 func (x *SliceResponse) Reset() {
 	*x = SliceResponse{}
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +395,7 @@ func (x *SliceResponse) String() string {
 func (*SliceResponse) ProtoMessage() {}
 
 func (x *SliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +408,7 @@ func (x *SliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceResponse.ProtoReflect.Descriptor instead.
 func (*SliceResponse) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{4}
+	return file_feeder_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SliceResponse) GetData() []byte {
@@ -318,7 +452,7 @@ type Briefing struct {
 
 func (x *Briefing) Reset() {
 	*x = Briefing{}
-	mi := &file_feeder_proto_msgTypes[5]
+	mi := &file_feeder_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +464,7 @@ func (x *Briefing) String() string {
 func (*Briefing) ProtoMessage() {}
 
 func (x *Briefing) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[5]
+	mi := &file_feeder_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +477,7 @@ func (x *Briefing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Briefing.ProtoReflect.Descriptor instead.
 func (*Briefing) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{5}
+	return file_feeder_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Briefing) GetAssignment() *Assignment {
@@ -392,7 +526,13 @@ var File_feeder_proto protoreflect.FileDescriptor
 
 const file_feeder_proto_rawDesc = "" +
 	"\n" +
-	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"-\n" +
+	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"(\n" +
+	"\fReachRequest\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\tR\aprocess\"!\n" +
+	"\x05Reach\x12\x18\n" +
+	"\areached\x18\x01 \x01(\bR\areached\"*\n" +
+	"\fGatewayState\x12\x1a\n" +
+	"\bstopping\x18\x01 \x01(\bR\bstopping\"-\n" +
 	"\n" +
 	"LogVerdict\x12\x1f\n" +
 	"\vrolled_back\x18\x01 \x01(\bR\n" +
@@ -420,12 +560,14 @@ const file_feeder_proto_rawDesc = "" +
 	"\ftable_source\x18\x04 \x01(\tR\vtableSource\x12\x1c\n" +
 	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
 	"\n" +
-	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine2\x9a\x01\n" +
+	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine2\xf4\x01\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +
 	"\tReadSlice\x12\x12.spur.SliceRequest\x1a\x13.spur.SliceResponse\x12-\n" +
-	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x012l\n" +
+	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x01\x12+\n" +
+	"\bTryReach\x12\x12.spur.ReachRequest\x1a\v.spur.Reach\x12+\n" +
+	"\bGetState\x12\v.spur.Empty\x1a\x12.spur.GatewayState2l\n" +
 	"\x06Tables\x127\n" +
 	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12)\n" +
 	"\bCheckLog\x12\v.spur.Empty\x1a\x10.spur.LogVerdictB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
@@ -442,40 +584,47 @@ func file_feeder_proto_rawDescGZIP() []byte {
 	return file_feeder_proto_rawDescData
 }
 
-var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_feeder_proto_goTypes = []any{
-	(*LogVerdict)(nil),       // 0: spur.LogVerdict
-	(*Tick)(nil),             // 1: spur.Tick
-	(*StoredSlice)(nil),      // 2: spur.StoredSlice
-	(*SliceRequest)(nil),     // 3: spur.SliceRequest
-	(*SliceResponse)(nil),    // 4: spur.SliceResponse
-	(*Briefing)(nil),         // 5: spur.Briefing
-	(*Update)(nil),           // 6: spur.Update
-	(*BundleRef)(nil),        // 7: spur.BundleRef
-	(*Assignment)(nil),       // 8: spur.Assignment
-	(*FollowRequest)(nil),    // 9: spur.FollowRequest
-	(*NodeReport)(nil),       // 10: spur.NodeReport
-	(*GetAccessRequest)(nil), // 11: spur.GetAccessRequest
-	(*Empty)(nil),            // 12: spur.Empty
-	(*AccessPage)(nil),       // 13: spur.AccessPage
+	(*ReachRequest)(nil),     // 0: spur.ReachRequest
+	(*Reach)(nil),            // 1: spur.Reach
+	(*GatewayState)(nil),     // 2: spur.GatewayState
+	(*LogVerdict)(nil),       // 3: spur.LogVerdict
+	(*Tick)(nil),             // 4: spur.Tick
+	(*StoredSlice)(nil),      // 5: spur.StoredSlice
+	(*SliceRequest)(nil),     // 6: spur.SliceRequest
+	(*SliceResponse)(nil),    // 7: spur.SliceResponse
+	(*Briefing)(nil),         // 8: spur.Briefing
+	(*Update)(nil),           // 9: spur.Update
+	(*BundleRef)(nil),        // 10: spur.BundleRef
+	(*Assignment)(nil),       // 11: spur.Assignment
+	(*FollowRequest)(nil),    // 12: spur.FollowRequest
+	(*NodeReport)(nil),       // 13: spur.NodeReport
+	(*Empty)(nil),            // 14: spur.Empty
+	(*GetAccessRequest)(nil), // 15: spur.GetAccessRequest
+	(*AccessPage)(nil),       // 16: spur.AccessPage
 }
 var file_feeder_proto_depIdxs = []int32{
-	6,  // 0: spur.Tick.updates:type_name -> spur.Update
-	2,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
-	7,  // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
-	8,  // 3: spur.Briefing.assignment:type_name -> spur.Assignment
-	9,  // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
-	3,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
-	10, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
-	11, // 7: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
-	12, // 8: spur.Tables.CheckLog:input_type -> spur.Empty
-	1,  // 9: spur.Feeder.Follow:output_type -> spur.Tick
-	4,  // 10: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
-	5,  // 11: spur.Feeder.Brief:output_type -> spur.Briefing
-	13, // 12: spur.Tables.GetAccess:output_type -> spur.AccessPage
-	0,  // 13: spur.Tables.CheckLog:output_type -> spur.LogVerdict
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
+	9,  // 0: spur.Tick.updates:type_name -> spur.Update
+	5,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
+	10, // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
+	11, // 3: spur.Briefing.assignment:type_name -> spur.Assignment
+	12, // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
+	6,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
+	13, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
+	0,  // 7: spur.Feeder.TryReach:input_type -> spur.ReachRequest
+	14, // 8: spur.Feeder.GetState:input_type -> spur.Empty
+	15, // 9: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
+	14, // 10: spur.Tables.CheckLog:input_type -> spur.Empty
+	4,  // 11: spur.Feeder.Follow:output_type -> spur.Tick
+	7,  // 12: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
+	8,  // 13: spur.Feeder.Brief:output_type -> spur.Briefing
+	1,  // 14: spur.Feeder.TryReach:output_type -> spur.Reach
+	2,  // 15: spur.Feeder.GetState:output_type -> spur.GatewayState
+	16, // 16: spur.Tables.GetAccess:output_type -> spur.AccessPage
+	3,  // 17: spur.Tables.CheckLog:output_type -> spur.LogVerdict
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -494,7 +643,7 @@ func file_feeder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feeder_proto_rawDesc), len(file_feeder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,6 +24,8 @@ const (
 	Feeder_Follow_FullMethodName    = "/spur.Feeder/Follow"
 	Feeder_ReadSlice_FullMethodName = "/spur.Feeder/ReadSlice"
 	Feeder_Brief_FullMethodName     = "/spur.Feeder/Brief"
+	Feeder_TryReach_FullMethodName  = "/spur.Feeder/TryReach"
+	Feeder_GetState_FullMethodName  = "/spur.Feeder/GetState"
 )
 
 // FeederClient is the client API for Feeder service.
@@ -37,6 +39,9 @@ type FeederClient interface {
 	ReadSlice(ctx context.Context, in *SliceRequest, opts ...grpc.CallOption) (*SliceResponse, error)
 	// Brief takes a shard process's reports, and tells it its part in the cluster.
 	Brief(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[NodeReport, Briefing], error)
+	// TryReach has the gateway call a shard process.
+	TryReach(ctx context.Context, in *ReachRequest, opts ...grpc.CallOption) (*Reach, error)
+	GetState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayState, error)
 }
 
 type feederClient struct {
@@ -89,6 +94,26 @@ func (c *feederClient) Brief(ctx context.Context, opts ...grpc.CallOption) (grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feeder_BriefClient = grpc.BidiStreamingClient[NodeReport, Briefing]
 
+func (c *feederClient) TryReach(ctx context.Context, in *ReachRequest, opts ...grpc.CallOption) (*Reach, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reach)
+	err := c.cc.Invoke(ctx, Feeder_TryReach_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feederClient) GetState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GatewayState)
+	err := c.cc.Invoke(ctx, Feeder_GetState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeederServer is the server API for Feeder service.
 // All implementations must embed UnimplementedFeederServer
 // for forward compatibility.
@@ -100,6 +125,9 @@ type FeederServer interface {
 	ReadSlice(context.Context, *SliceRequest) (*SliceResponse, error)
 	// Brief takes a shard process's reports, and tells it its part in the cluster.
 	Brief(grpc.BidiStreamingServer[NodeReport, Briefing]) error
+	// TryReach has the gateway call a shard process.
+	TryReach(context.Context, *ReachRequest) (*Reach, error)
+	GetState(context.Context, *Empty) (*GatewayState, error)
 	mustEmbedUnimplementedFeederServer()
 }
 
@@ -118,6 +146,12 @@ func (UnimplementedFeederServer) ReadSlice(context.Context, *SliceRequest) (*Sli
 }
 func (UnimplementedFeederServer) Brief(grpc.BidiStreamingServer[NodeReport, Briefing]) error {
 	return status.Error(codes.Unimplemented, "method Brief not implemented")
+}
+func (UnimplementedFeederServer) TryReach(context.Context, *ReachRequest) (*Reach, error) {
+	return nil, status.Error(codes.Unimplemented, "method TryReach not implemented")
+}
+func (UnimplementedFeederServer) GetState(context.Context, *Empty) (*GatewayState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetState not implemented")
 }
 func (UnimplementedFeederServer) mustEmbedUnimplementedFeederServer() {}
 func (UnimplementedFeederServer) testEmbeddedByValue()                {}
@@ -176,6 +210,42 @@ func _Feeder_Brief_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feeder_BriefServer = grpc.BidiStreamingServer[NodeReport, Briefing]
 
+func _Feeder_TryReach_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReachRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeederServer).TryReach(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feeder_TryReach_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeederServer).TryReach(ctx, req.(*ReachRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Feeder_GetState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeederServer).GetState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feeder_GetState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeederServer).GetState(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feeder_ServiceDesc is the grpc.ServiceDesc for Feeder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -186,6 +256,14 @@ var Feeder_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadSlice",
 			Handler:    _Feeder_ReadSlice_Handler,
+		},
+		{
+			MethodName: "TryReach",
+			Handler:    _Feeder_TryReach_Handler,
+		},
+		{
+			MethodName: "GetState",
+			Handler:    _Feeder_GetState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
+- [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)
+- [One gateway decided whether a process could be called](one-gateway-judges-reach.md)
 - [`drop_refs` deleted later refs, or none](drop-refs-deleted-later-refs.md)
 - [Some names didn't rank](names-that-did-not-rank.md)
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)

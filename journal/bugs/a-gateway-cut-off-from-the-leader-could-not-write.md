@@ -10,4 +10,4 @@ Passing on every refused call would double the calls to a leader that is only sl
 
 **Test.** `TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites`.
 
-**Cost.** Three calls in the protocol. Writes wait about 2 s when the cut begins, and then take one more hop. `GET status` and the repair of a tree still need the leader itself.
+**Cost.** Three calls in the protocol. Writes wait about 2 s when the cut begins, and then take one more hop. `GET status` and the repair of a tree were left out at first, and are now passed on too.

@@ -9,4 +9,6 @@ That replaces the look that each follower made every second, which could be a se
 
 **Tests.** `TestACatalogThatIsCutOffFromTheStoreLeavesTheLeadToAnother` and `TestALeaderIsElectedWhileTheStoreIsDownForAll`.
 
-**Cost.** An election takes two `HEAD`s longer, and 1.5 seconds longer while the store is down for all. If etcd itself takes no write for 3 seconds, all stand together, and the one that is cut off may still win.
+**Cost.** An election takes two `HEAD`s longer, and 1.5 seconds longer while the store is down for all.
+
+At first all stood together if etcd itself had stalled for 3 seconds. Now a follower reads etcd before it stands, and a stall starts its wait again (`TestAStallOfEtcdGivesNoLeadToACatalogWithoutTheStore`).

@@ -4,7 +4,7 @@
 
 **Cause.** One attempt had 14 seconds for all the requests that fill a page, and the next began again from the same name.
 
-**Fix.** Each answer renews the attempt's time. A new leader still has 30 seconds for its whole listing, so the manual's advice stands: turn versioning off.
+**Fix.** Each answer renews the attempt's time. A new leader's limit for its whole listing has since gone too (`TestANewLeaderOutlastsALongListingOfTheArchive`).
 
 **Test.** `TestAListingOutlastsTheEmptyPagesOfAVersionedBucket`.
 

@@ -9,4 +9,4 @@ Dropping its reports would be simpler, but one cut link would then make a proces
 
 **Test.** `TestNoReplicaIsDroppedForOneThatGatewaysCannotCall`.
 
-**Cost.** One empty call a second for each process. Only that one gateway's reach is known.
+**Cost.** One empty call a second for each process. One gateway turned out to be [a poor judge](one-gateway-judges-reach.md).

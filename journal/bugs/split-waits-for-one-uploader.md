@@ -4,8 +4,8 @@
 
 **Cause.** Only a half's first replica took the checkpoints that the split awaited.
 
-**Fix.** Its twin steps in after 10 seconds, and one more for each 4 MiB. With one replica there is no twin, and that wait is still unnamed.
+**Fix.** Its twin steps in after 10 seconds, and one more for each 4 MiB. If every replica fails, the status says that the split waits for a checkpoint.
 
-**Test.** `TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint`.
+**Test.** `TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint`, `TestASplitSaysThatItsOnlyReplicaCanUploadNoCheckpoint`.
 
 **Cost.** On a very slow store a half may be uploaded twice.

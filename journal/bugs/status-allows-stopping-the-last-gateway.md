@@ -4,8 +4,8 @@
 
 **Cause.** Gateways weren't counted.
 
-**Fix.** The last host with a gateway that the leader hears is needed. The leader still counts one that is stopping, or that died under 3 seconds ago.
+**Fix.** The last host with a gateway that the leader hears is needed. At first that counted one that was stopping, or had exited under 3 seconds ago, as a model that attacked the fix showed. Now the status asks each gateway itself.
 
-**Test.** `TestTheLastHostWithAGatewayIsNeeded`.
+**Test.** `TestTheLastHostWithAGatewayIsNeeded`, `TestAGatewayThatIsStoppingOrGoneIsNoSpare`.
 
-**Cost.** With one gateway, `needed_hosts` is never empty.
+**Cost.** With one gateway, `needed_hosts` is never empty. A paused gateway delays the status by a second, until the leader drops it.

@@ -57,4 +57,6 @@ func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
 	ack, err := gateway.Admin.Push(t.Context(), push)
 	require.NoError(t, err)
 	require.True(t, ack.Searchable)
+	_, err = gateway.Admin.Status(t.Context())
+	require.NoError(t, err)
 }

@@ -58,6 +58,9 @@ func (m *Member) Stop() {
 	m.Kill()
 }
 
+// Signal sends the member a signal, and waits for nothing.
+func (m *Member) Signal(signal unix.Signal) { m.child.signal(m.fleet.t, signal) }
+
 // AwaitEnd waits until the member has ended by itself, and returns the error of its exit status.
 func (m *Member) AwaitEnd() error {
 	Eventually(m.fleet.t, m.Name+" to end", func(context.Context) error {

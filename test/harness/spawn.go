@@ -44,11 +44,17 @@ func (s *Spawned) Crash() { s.killGroup() }
 func (s *Spawned) Stop() {
 	s.t.Helper()
 	s.signal(s.t, syscall.SIGTERM)
+	s.AwaitSuccess()
+}
+
+// AwaitSuccess requires that the command ends, and exits with 0.
+func (s *Spawned) AwaitSuccess() {
+	s.t.Helper()
 	select {
 	case <-s.exited:
 		require.NoError(s.t, s.err)
 	case <-time.After(Patience):
-		require.FailNow(s.t, s.Name+" ignores SIGTERM")
+		require.FailNow(s.t, s.Name+" doesn't end")
 	}
 }
 

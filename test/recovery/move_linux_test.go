@@ -71,6 +71,9 @@ func TestSpurUpMovesToThreeMachinesWithItsTokens(t *testing.T) {
 	requireSees(t, s.admin, "o/a@one", "o/b@two", "o/c@three")
 	verify(t, s.admin)
 
+	settings, err := os.ReadFile(filepath.Join(l.Dir, "up.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(settings), `"format": -1`, "releases that know no moves start only format 1")
 	const gone = "`spur move` has taken the cluster"
 	require.Contains(t, refusal(t, l.Dir), gone)
 	require.Contains(t, fail(t, "backup", "--data", l.Dir, "--to", t.TempDir()), gone)

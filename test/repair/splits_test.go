@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -179,5 +180,23 @@ func TestASplitEndsThoughOneReplicaCanUploadNoCheckpoint(t *testing.T) {
 	cutOff.Start()
 	c.AwaitHealthy()
 	c.splitFirst()
+	harness.AwaitGrown(t, c.admin)
+}
+
+func TestASplitSaysThatItsOnlyReplicaCanUploadNoCheckpoint(t *testing.T) {
+	c := start(t, 1, 1, "--checkpoint-every=1h")
+	c.fill()
+	c.flags[harness.Shard] = []string{"--checkpoint-every=1h", "--store", filepath.Join(t.TempDir(), "unmounted")}
+	c.restart(harness.Shard)
+	c.AwaitHealthy()
+	c.splitFirst()
+	c.Await("the status to name the wait", func(context.Context) error {
+		if said := c.spur("status").Stdout; !strings.Contains(said, "a checkpoint that can't be stored") {
+			return fmt.Errorf("it says %s", said)
+		}
+		return nil
+	})
+	c.setFlags("--checkpoint-every=1h")
+	c.restart(harness.Shard)
 	harness.AwaitGrown(t, c.admin)
 }

@@ -194,10 +194,12 @@ func (r *replica) resumeArchive(untimed context.Context) error {
 		r.own.current.Store(term)
 		r.applied.Fire()
 	}
-	own, err := r.compareWithStore(ctx)
+	own, err := r.compareWithStore(untimed) // A listing may be long, and the store times each of its pages.
 	if err != nil && !onlyStopsDeletes(err) {
 		return err
 	}
+	ctx, cancel = context.WithTimeout(untimed, resumeTimeout)
+	defer cancel()
 	if err := r.markStore(ctx, term, func() error {
 		err := r.checkNotLeftBehind(untimed, own, term)
 		if err == nil {

@@ -151,6 +151,8 @@ type replica struct {
 	rightOfWay rightOfWay
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
+	// logStalled is when an election last found etcd silent. Only yields uses it.
+	logStalled time.Time
 	// Its last entry, and when that got its stamp. Only tryAppend uses them.
 	appended   log.Position
 	appendedAt time.Time

@@ -71,6 +71,8 @@ type cluster struct {
 	stampsAreNow atomic.Bool
 	// archiveUnlistable makes it fail their listings of the archive.
 	archiveUnlistable atomic.Bool
+	// archiveListingTime is how long it takes over each of their listings of the archive.
+	archiveListingTime atomic.Int64
 	// archiveListing holds up their listings of the archive.
 	archiveListing gate
 	// deletedBy holds, by name, the member that deleted an object.
@@ -269,6 +271,9 @@ func (s memberStore) ListArchive(ctx context.Context, each func(string) error) e
 	}
 	if s.m.archiveUnlistable.Load() {
 		return syscall.EIO
+	}
+	if !wait.Sleep(ctx, time.Duration(s.m.archiveListingTime.Load())) {
+		return ctx.Err()
 	}
 	if err := s.m.archiveListing.pass(ctx); err != nil {
 		return err

@@ -107,6 +107,12 @@ func (r *replica) campaign() {
 
 // yields reports whether this replica leaves an election to the others for now. The log has been still for so long.
 func (r *replica) yields(still time.Duration) bool {
+	// Nobody could stand while etcd took no write, so the others' head start begins when it answers again.
+	asked := time.Now()
+	if r.catchUp(r.ctx) != nil || time.Since(asked) >= electionAfter {
+		r.logStalled = time.Now()
+	}
+	still = min(still, electionAfter+min(time.Since(r.logStalled), electionAfter))
 	if still >= unfitElectionAfter {
 		return false
 	}

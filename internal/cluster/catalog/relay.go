@@ -18,6 +18,16 @@ func (s *Server) RelayPin(ctx context.Context, req *wire.PinRequest) (*wire.Empt
 	return relay(ctx, s, wire.CatalogClient.Pin, req)
 }
 
+// RelayStatus implements wire.CatalogServer.
+func (s *Server) RelayStatus(ctx context.Context, req *wire.Empty) (*wire.ClusterStatus, error) {
+	return relay(ctx, s, wire.CatalogClient.Status, req)
+}
+
+// RelayRepairTree implements wire.CatalogServer.
+func (s *Server) RelayRepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
+	return relay(ctx, s, wire.CatalogClient.RepairTree, req)
+}
+
 // RelayShardsHave implements wire.CatalogServer.
 func (s *Server) RelayShardsHave(ctx context.Context, req *wire.AwaitPushRequest) (*wire.ShardsHaveResponse, error) {
 	return relay(ctx, s, wire.CatalogClient.ShardsHave, req)

@@ -362,6 +362,42 @@ func TestACatalogThatIsCutOffFromTheStoreLeavesTheLeadToAnother(t *testing.T) {
 	}
 }
 
+func TestAStallOfEtcdGivesNoLeadToACatalogWithoutTheStore(t *testing.T) {
+	for range 10 { // Which of two followers stands first is random.
+		run(t, 3, func(t *testing.T, c *cluster) {
+			c.report()
+			leads, follows := c.roles()
+			follows.cutFromStore.Store(true)
+			for _, m := range c.members {
+				m.toLog.set(true)
+			}
+			leads.pause(true)
+			defer leads.pause(false)
+			time.Sleep(2 * unfitElectionAfter)
+			for _, m := range c.members {
+				m.toLog.set(m == leads)
+			}
+			time.Sleep(unfitElectionAfter)
+			successor, _ := c.roles()
+			require.NotContains(t, []string{leads.address, follows.address}, successor.address)
+		})
+	}
+}
+
+func TestANewLeaderOutlastsALongListingOfTheArchive(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		leads, _ := c.roles()
+		c.archiveListingTime.Store(int64(resumeTimeout + time.Minute))
+		require.NoError(t, leads.stop())
+		before := c.head()
+		time.Sleep(3 * (resumeTimeout + time.Minute))
+		listing, err := archive.List(t.Context(), c.store)
+		require.NoError(t, err)
+		require.Greater(t, listing.Newest().Last, before)
+	})
+}
+
 func TestALeaderIsElectedWhileTheStoreIsDownForAll(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()

@@ -45,6 +45,8 @@ type Config struct {
 	Adopt func(*wire.Map)
 	// List is given the addresses of all gateways, sorted, whenever they change.
 	List func(gateways []string)
+	// Stopping is closed once its gateway has been told to stop.
+	Stopping <-chan struct{}
 }
 
 // Feeder is safe for concurrent use.

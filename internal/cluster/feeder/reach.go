@@ -3,47 +3,145 @@ package feeder
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// A shard process makes its own connections for the log and its reports, so those don't show that searches can reach it.
+// Its feeder therefore calls it. But one gateway is a poor judge: it may be on the process's own host, inside its firewall,
+// or be the only one that is cut off. So a few gateways on other hosts vote, and half of those that answer must get through.
+
 const (
 	// reachEvery spaces the calls to each process that reports here. Only its feeder makes them, so they don't grow with the gateways.
 	reachEvery = time.Second
+	// voteEvery spaces the votes on a process while all is well.
+	voteEvery = 10 * time.Second
+	voters    = 3
 	// reachTimeout outlasts the pauses of a busy process. The call asks for nothing.
 	reachTimeout = 5 * time.Second
-	// firstReach is how long a process's first report waits for the first call. It outlasts the pause before a connection is dialled again.
+	// voteTimeout is a voter's time for its call, and again for its answer. It is short, since a paused voter holds the verdict up.
+	voteTimeout = time.Second
+	// firstReach is how long a process's first report waits for the first verdict. It outlasts the pause before a connection is dialled again.
 	firstReach = 600 * time.Millisecond
 )
 
-// watchReach calls a process until ctx ends, and returns a flag that says whether the last call was answered.
-// A process makes its own connections for the log and its reports, so those don't show that searches can reach it.
+// watchReach calls a process until ctx ends, and returns a flag that says whether gateways reach it.
 func (f *Feeder) watchReach(ctx context.Context, process *wire.Node) *atomic.Bool {
 	reached := new(atomic.Bool)
 	first, endFirst := context.WithTimeout(ctx, firstReach)
-	shards := wire.NewShardsClient(f.config.Pool.Conn(process.GetAddress()))
 	go func() {
-		for complained := false; ; {
-			call, cancel := context.WithTimeout(ctx, reachTimeout)
-			_, err := shards.Lookup(call, &wire.LookupRequest{}, grpc.WaitForReady(true))
-			cancel()
-			if ctx.Err() != nil {
+		var lastVote time.Time
+		for {
+			fromHere := f.reaches(ctx, process.GetAddress(), reachTimeout)
+			if !fromHere || !reached.Load() || time.Since(lastVote) >= voteEvery {
+				verdict := f.voteOn(ctx, process.GetAddress(), fromHere)
+				isNews := reached.Swap(verdict) || lastVote.IsZero()
+				if !verdict && isNews && ctx.Err() == nil {
+					slog.Warn("a shard process reports, but gateways can't call it", "process", process.GetName(), "address", process.GetAddress())
+				}
+				lastVote = time.Now()
+			}
+			endFirst()
+			if !wait.Sleep(ctx, reachEvery) {
 				return
 			}
-			reached.Store(err == nil)
-			endFirst()
-			if err != nil && !complained {
-				slog.Warn("a shard process reports, but can't be called", "process", process.GetName(), "address", process.GetAddress(), "error", err)
-			}
-			complained = err != nil
-			wait.Sleep(ctx, reachEvery)
 		}
 	}()
 	<-first.Done()
 	return reached
+}
+
+func (f *Feeder) reaches(ctx context.Context, process string, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	_, err := wire.NewShardsClient(f.config.Pool.Conn(process)).Lookup(ctx, &wire.LookupRequest{}, grpc.WaitForReady(true))
+	return err == nil
+}
+
+// voteOn reports whether gateways reach a process. fromHere is this one's vote, which decides if there is no other.
+func (f *Feeder) voteOn(ctx context.Context, process string, fromHere bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*voteTimeout)
+	defer cancel()
+	asked := f.votersOn(process)
+	votes := make(chan *wire.Reach, len(asked))
+	for _, gateway := range asked {
+		if gateway == f.config.Address {
+			votes <- &wire.Reach{Reached: fromHere}
+			continue
+		}
+		go func() {
+			// One that doesn't answer has no vote.
+			vote, _ := wire.NewFeederClient(f.config.Pool.Conn(gateway)).TryReach(ctx, &wire.ReachRequest{Process: process})
+			votes <- vote
+		}()
+	}
+	return countVotes(votes, len(asked), fromHere)
+}
+
+// countVotes waits for no more votes than it needs. One that is nil wasn't cast.
+func countVotes(votes <-chan *wire.Reach, asked int, withoutVotes bool) bool {
+	ayes, possible := 0, asked
+	for range asked {
+		switch vote := <-votes; {
+		case vote == nil:
+			possible--
+		case vote.Reached:
+			ayes++
+		}
+		if ayes > 0 && 2*ayes >= possible {
+			return true
+		}
+	}
+	return possible == 0 && withoutVotes
+}
+
+// votersOn picks some gateways that aren't on a process's host.
+func (f *Feeder) votersOn(process string) (gateways []string) {
+	known := f.feeders.Load()
+	if known == nil {
+		return nil
+	}
+	home, _, _ := net.SplitHostPort(process) // Each process has checked its own address.
+	for _, gateway := range *known {
+		if host, _, _ := net.SplitHostPort(gateway); host != home {
+			gateways = append(gateways, gateway)
+		}
+	}
+	// The same ones each time, so that the verdict doesn't change by chance.
+	order := rand.New(rand.NewPCG(xxhash.Sum64String(process), 0))
+	order.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
+	return gateways[:min(voters, len(gateways))]
+}
+
+// TryReach implements wire.FeederServer.
+func (f *Feeder) TryReach(ctx context.Context, req *wire.ReachRequest) (*wire.Reach, error) {
+	return &wire.Reach{Reached: f.reaches(ctx, req.Process, voteTimeout)}, nil
+}
+
+// GetState implements wire.FeederServer.
+func (f *Feeder) GetState(context.Context, *wire.Empty) (*wire.GatewayState, error) {
+	select {
+	case <-f.config.Stopping:
+		return &wire.GatewayState{Stopping: true}, nil
+	default:
+		return &wire.GatewayState{}, nil
+	}
+}
+
+// Stays reports whether a gateway answers, and hasn't been told to stop. One of the last release can't say the latter.
+func (f *Feeder) Stays(ctx context.Context, gateway string) bool {
+	ctx, cancel := context.WithTimeout(ctx, voteTimeout)
+	defer cancel()
+	state, err := wire.NewFeederClient(f.config.Pool.Conn(gateway)).GetState(ctx, &wire.Empty{})
+	return err == nil && !state.Stopping || status.Code(err) == codes.Unimplemented
 }

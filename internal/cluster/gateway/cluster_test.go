@@ -115,7 +115,8 @@ func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Conf
 	c.cfg = Config{
 		Signer:  rpc.NewSigner("the cluster's secret"),
 		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Store: store, Trees: tree.NewStore(store, 1<<24),
-		Survey: shards.Survey, Admin: adminTokens(t), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
+		GatewayStays: func(context.Context, string) bool { return true },
+		Survey:       shards.Survey, Admin: adminTokens(t), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
 	for _, change := range changes {
 		change(&c.cfg)

@@ -70,6 +70,8 @@ type Searcher interface {
 type Config struct {
 	Catalog  Catalog
 	Searcher Searcher
+	// GatewayStays is feeder.Feeder's Stays.
+	GatewayStays func(ctx context.Context, address string) bool
 	// Survey is fanout.Router's.
 	Survey func(context.Context, wire.Point) []fanout.Holders
 	// Queue is shared with the Searcher.

@@ -12,10 +12,11 @@ import (
 const advisedFrom = limits.ShardBytes / 5 * 4
 
 var splitObstacles = map[wire.SplitObstacle]string{
-	wire.SplitObstacle_AWAITS_REPAIR:   api.SplitAwaitsRepair,
-	wire.SplitObstacle_AWAITS_REPLICAS: api.SplitAwaitsReplicas,
-	wire.SplitObstacle_AWAITS_ROOM:     api.SplitAwaitsRoom,
-	wire.SplitObstacle_AWAITS_REQUESTS: api.SplitAwaitsRequests,
+	wire.SplitObstacle_AWAITS_REPAIR:     api.SplitAwaitsRepair,
+	wire.SplitObstacle_AWAITS_REPLICAS:   api.SplitAwaitsReplicas,
+	wire.SplitObstacle_AWAITS_ROOM:       api.SplitAwaitsRoom,
+	wire.SplitObstacle_AWAITS_REQUESTS:   api.SplitAwaitsRequests,
+	wire.SplitObstacle_AWAITS_CHECKPOINT: api.SplitAwaitsCheckpoint,
 }
 
 func (s *Server) resize(c *call) error {

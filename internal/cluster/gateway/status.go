@@ -3,8 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -50,8 +51,10 @@ func (s *Server) status(c *call) error {
 	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()}); err == nil {
 		point = begun.Snapshot()
 	}
-	found.gateways = slices.Collect(maps.Keys(now.Gateways))
+	var asking sync.WaitGroup
+	asking.Go(func() { found.gateways = s.gatewaysThatStay(c.r.Context(), maps.Keys(now.Gateways)) })
 	shards := s.cfg.Survey(c.r.Context(), point)
+	asking.Wait()
 	status := api.Status{
 		Version: release.Version(),
 		Shards:  shardsOf(now, time.Now()),
@@ -84,6 +87,23 @@ func (s *Server) status(c *call) error {
 		})
 	}
 	return c.answer(status)
+}
+
+// gatewaysThatStay asks each itself, since the leader still lists one that is stopping or has just gone.
+func (s *Server) gatewaysThatStay(ctx context.Context, listed iter.Seq[string]) (staying []string) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for address := range listed {
+		asking.Go(func() {
+			if s.cfg.GatewayStays(ctx, address) {
+				mu.Lock()
+				defer mu.Unlock()
+				staying = append(staying, address)
+			}
+		})
+	}
+	asking.Wait()
+	return staying
 }
 
 func (s *Server) drainMachine(c *call) error {

@@ -162,7 +162,7 @@ func (r *replica) renewCheckpoints() {
 			case mayUpload:
 				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
 			case isAwaited:
-				r.attempt("checkpoint", func() error { return r.checkpoint(forSplit, 0) })
+				r.attempt("checkpoint", r.checkpointForSplit)
 			case why.GetUnstored() == 0 && !kept.SplitWaits:
 				continue
 			}
@@ -170,6 +170,12 @@ func (r *replica) renewCheckpoints() {
 		r.askToRenew()
 		wait.Sleep(r.ctx, jitter(renewPause))
 	}
+}
+
+func (r *replica) checkpointForSplit() error {
+	err := r.checkpoint(forSplit, 0)
+	r.failsSplitCheckpoint.Store(err != nil)
+	return err
 }
 
 // splitPauses is how long the twin of a half's uploader waits before it steps in. It allows for a slow upload of the whole half.

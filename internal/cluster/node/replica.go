@@ -51,6 +51,8 @@ type replica struct {
 	lastLoss atomic.Uint64
 	// unstored is not zero while wire.Renewal's may not be. A push that names the replica's content by its id must then wait.
 	unstored atomic.Uint64
+	// failsSplitCheckpoint is as in its report.
+	failsSplitCheckpoint atomic.Bool
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}
 	obstructed wait.Signal
@@ -327,7 +329,8 @@ func (r *replica) report() *wire.ReplicaReport {
 	pushes, underWayFrom := r.pushStates(unrehearsed.Pushes)
 	return &wire.ReplicaReport{
 		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
-		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
+		FailsSplitCheckpoint: r.failsSplitCheckpoint.Load(),
+		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
 		OutdatedBytes: stats.OutdatedBytes, Unrehearsed: unrehearsed.Refiling,
 	}
 }

@@ -65,6 +65,7 @@ const splitObstacles = {
   replicas: "It waits for a replica that is down or is being moved.",
   room: "It waits for free space. Add machines or disk.",
   requests: "It waits for an export or another long request to end.",
+  checkpoint: "It waits for a checkpoint that can't be stored. Check the machines' disks, and that they reach the store.",
 };
 
 /** @param {NonNullable<API.Status["shards"]["split"]>} split */

@@ -212,7 +212,7 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 
 // Status describes the cluster as the leader sees it.
 func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStatus, error) {
-	return askLeader(ctx, c, wire.CatalogClient.Status, req)
+	return askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Status, wire.CatalogClient.RelayStatus), req)
 }
 
 // Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
@@ -240,7 +240,7 @@ func (c *Client) reportToAll(ctx context.Context, req *wire.Reports) {
 // RepairTree has a repository's tree checked, and rebuilt from the shards if it is bad. It
 // returns the acknowledged commit with its good tree. The repair goes on if ctx ends first.
 func (c *Client) RepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
-	return askLeader(ctx, c, wire.CatalogClient.RepairTree, req)
+	return askLeader(ctx, c, orRelayed(c, wire.CatalogClient.RepairTree, wire.CatalogClient.RelayRepairTree), req)
 }
 
 // FindObject fails unless the leader's store has an object.

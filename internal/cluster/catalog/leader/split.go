@@ -132,6 +132,8 @@ func (s *splitter) retire(parent uint32) bool {
 	switch {
 	case !s.view.MayLoseParent(halves[0]) || !s.view.MayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
+	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
+		return s.refuse(wire.SplitObstacle_AWAITS_CHECKPOINT)
 	case !s.switchOver(parent) || !s.view.MayRetire(parent):
 		return false
 	}
@@ -145,6 +147,12 @@ func (s *splitter) retire(parent uint32) bool {
 		}
 	}
 	return true
+}
+
+// lacksCheckpoint reports whether a half needs another, and each of its replicas has failed at that.
+func (s *splitter) lacksCheckpoint(half uint32) bool {
+	mayStore := func(n *node) bool { return !n.replicas[half].GetFailsSplitCheckpoint() }
+	return !slices.ContainsFunc(s.nodesOf(half), mayStore) && s.view.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: half}).SplitWaits
 }
 
 // markOfSwitch returns the first mark at which searches no longer asked a shard, or the zero mark.
