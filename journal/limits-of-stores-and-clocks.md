@@ -30,6 +30,11 @@ The age of lag is too low only by [time that no process measured](bugs/skewed-cl
 A search begins by asking etcd whether any revocation is newer than its catalog. etcd and Pebble both end when their logs can't be written, and `spur up` has one of each on one disk. Answering without them could serve a reader who was removed.
 A reserve that is freed on demand doesn't help, since whatever filled the disk takes that too. A tester saw searches return 3 seconds after room did. This wasn't attempted.
 
+## A taken peer port of `spur up --etcd-members 3`
+
+That port is part of the member's identity, which only a quorum can change, and after a full stop the members wait for each other. A member could listen elsewhere and only dial out. But the others would go on sending Raft's messages to
+the old port, and its likeliest holder is a copy of the same folder, with the same secret and ids. So the start is refused, and names the port. This wasn't built.
+
 ## Estimates after an uneven split
 
 Shards then differ twofold, and estimates of cost take them for equal. But the large ones have consecutive numbers, and a sample of 36 is spread evenly over the numbers. So it holds its share of the content to within 3%,

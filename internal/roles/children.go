@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 )
 
@@ -104,7 +105,7 @@ func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}
 	notice, _ := f.flags.GetDuration("stop-notice") // Every supervisor has this flag.
-	f.add(supervisor.Child{Role: "gateway", Name: name, StopNotice: notice, URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
+	f.add(supervisor.Child{Role: "gateway", Name: name, StopNotice: gateway.ServesOnFor(notice), URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
 		at, args, f.store.args(), f.pass(passedToGateways))
 }
 

@@ -217,7 +217,8 @@ func (r *recovering) saveSettings(plan *recovery.Recovery) error {
 		return r.store.saveNote(r.data)
 	}
 	s := cmp.Or(r.settings, defaultSettings())
-	s.Shards, s.Replicas = int(plan.Cluster.Target()), int(plan.Cluster.Replicas)
+	s.takeShape(plan.Cluster)
+	s.Generation = plan.Cluster.Generation
 	return r.saveStore(s)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -43,11 +44,14 @@ type settings struct {
 	Ports       map[string]int `json:"ports"`
 	// FewestNodes is set until the processes that a higher --nodes has brought back, from this number on, have stopped draining.
 	FewestNodes int `json:"fewest_nodes,omitempty"`
+	// ShardsResized and ReplicasResized say that `spur resize` has set that number, so that its flag has no effect.
+	ShardsResized   bool `json:"shards_resized,omitempty"`
+	ReplicasResized bool `json:"replicas_resized,omitempty"`
+	// Generation is that of the last recovery here. A catalog's disk may still be of an earlier one.
+	Generation uint64 `json:"generation,omitempty,string"`
 
 	// resumed says that the folder had settings before this run.
 	resumed bool
-	// shardsResized and replicasResized say that `spur resize` has set that number, so that its flag has no effect.
-	shardsResized, replicasResized bool
 	// overruled describes the flags of this run that have no effect for that reason.
 	overruled []string
 }
@@ -114,11 +118,14 @@ func (s *settings) followResizes(dir string) {
 	// If no disk can be read, the shape stays as it was last saved. The catalogs mend their disks, or say why they can't.
 	disks, _ := (&clusterStore{data: dir}).findDisks()
 	cluster, _ := recovery.ClusterOn(disks)
-	if cluster == nil {
-		return
+	if cluster != nil && (s.Generation == 0 || s.Generation == cluster.Generation) {
+		s.takeShape(cluster)
 	}
-	s.Shards, s.shardsResized = int(cluster.Target()), cluster.Growth != nil
-	s.Replicas, s.replicasResized = int(cluster.Replicas), cluster.Resized
+}
+
+func (s *settings) takeShape(cluster *wire.Cluster) {
+	s.Shards, s.ShardsResized = int(cluster.Target()), cluster.Growth != nil
+	s.Replicas, s.ReplicasResized = int(cluster.Replicas), cluster.Resized
 }
 
 // ownStore is the store of a `spur up` that was given none.
@@ -137,10 +144,10 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
 	inherit(flags, "s3-region", &s.S3Region, last.S3Region)
 	inherit(flags, "s3-role", &s.S3Role, last.S3Role)
-	if last.shardsResized {
+	if last.ShardsResized {
 		s.overrule("shards", &s.Shards, last.Shards)
 	}
-	if last.replicasResized {
+	if last.ReplicasResized {
 		s.overrule("replicas", &s.Replicas, last.Replicas)
 	}
 	switch {
@@ -155,6 +162,7 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	case s.Store != last.Store:
 		return fmt.Errorf("--store %q, which can't change", last.Store)
 	}
+	s.ShardsResized, s.ReplicasResized, s.Generation = last.ShardsResized, last.ReplicasResized, last.Generation
 	s.Replicas, s.Ports = last.Replicas, last.Ports
 	if fewest := cmp.Or(last.FewestNodes, last.Nodes); fewest < s.Nodes {
 		s.FewestNodes = fewest

@@ -7,6 +7,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)
+- [In mid-upgrade, a push that lacked room got 503](old-gateway-gets-an-unknown-code.md)
 - [One gateway decided whether a process could be called](one-gateway-judges-reach.md)
 - [`drop_refs` deleted later refs, or none](drop-refs-deleted-later-refs.md)
 - [Some names didn't rank](names-that-did-not-rank.md)
@@ -103,6 +104,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [After a resize, the cluster's true shape was refused](true-shape-refused-after-a-resize.md)
 - [Try again hid a failed revocation](try-again-did-not-revoke.md)
 - [A withheld repository looked empty](withheld-repositories-looked-empty.md)
+- [`spur up` took its shape from an outdated disk](up-trusts-an-outdated-catalog-disk.md)
 
 ## Since d26cf91
 

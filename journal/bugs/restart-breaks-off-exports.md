@@ -8,4 +8,6 @@
 
 **Test.** `TestAnExportClosesWithACursorWhenItsGatewayStops`.
 
-**Cost.** None.
+A model that attacked this fix broke it with a reader of 50 KB a second, for whom the cursor lay behind megabytes in the sockets' buffers. A gateway with a `--stop-notice` now waits for its exports (`TestAStoppingGatewayWaitsForAnExportsSlowReader`).
+
+**Cost.** A stop can take 2 minutes longer. A reader who needs more than that still fails.

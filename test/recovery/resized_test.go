@@ -3,6 +3,7 @@
 package recovery_test
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -24,4 +25,25 @@ func TestUpJudgesItsFlagsByTheShapeThatAResizeHasSet(t *testing.T) {
 		requireSees(t, c.Admin, "o/a@one")
 	}
 	require.Contains(t, c.Log(), "--shards 2 has no effect")
+}
+
+func TestUpKeepsItsFirstFlagsThoughItsCatalogsDiskIsLostOrOutdated(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, small...)
+	push(t, c.Admin, "o/a", "one")
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeed(t, "backup", "--data", c.Dir, "--to", backup)
+	require.NoError(t, c.Admin.Resize(t.Context(), 4))
+	restartAfter := func(fault func()) {
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+		fault()
+		c.Start(small...)
+		requireSees(t, c.Admin, "o/a@one")
+	}
+	restartAfter(func() {})
+	restartAfter(func() { lose(t, c.Dir, "catalog-0") })
+	restartAfter(func() {
+		lose(t, c.Dir, "objects")
+		succeed(t, "recover", "--data", c.Dir, "--from", backup, "--accept-loss")
+	})
 }

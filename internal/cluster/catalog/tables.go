@@ -285,6 +285,9 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 		if landed, err := r.earlierResult(cmd.Id); err == nil { // An earlier leader took it.
 			return landed, nil
 		}
+		if refusal.Code == wire.CodeNoRoom {
+			refusal.Code, refusal.NoRoom = api.CodeTooLarge, true
+		}
 		return &wire.Result{Refusal: refusal}, nil
 	}
 	defer func() { r.tables.settle(time.Now(), cmd.Id, result) }()

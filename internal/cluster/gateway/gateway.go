@@ -22,6 +22,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
@@ -133,6 +134,9 @@ type Server struct {
 
 	started         time.Time
 	ready, draining atomic.Bool
+	// exports counts those that are under way.
+	exports     atomic.Int64
+	exportEnded wait.Signal
 }
 
 // audience says who may call a route.

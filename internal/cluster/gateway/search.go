@@ -48,6 +48,9 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 // export answers with an error's own status until its first line is out. After
 // that the error is its last line, and the connection is broken off.
 func (s *Server) export(c *call) error {
+	s.exports.Add(1)
+	defer s.exportEnded.Fire()
+	defer s.exports.Add(-1)
 	req, err := exportRequest(c)
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ const (
 	// drainTime lets searches and usual pushes finish. Those that are cancelled then get answerTime to say so.
 	drainTime  = 5 * time.Second
 	answerTime = time.Second
+	// exportTime lets a slow reader get to its export's cursor, which lies behind megabytes in the sockets' buffers.
+	exportTime = 2 * time.Minute
 )
 
 // Serve answers on a TCP listener, over TLS unless secure is nil, until ctx ends. It then
@@ -54,6 +56,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.C
 	s.draining.Store(true)
 	time.Sleep(notice)
 	s.cfg.Searcher.EndExports()
+	s.awaitExports(ServesOnFor(notice) - notice)
 	defer time.AfterFunc(drainTime, cancelRequests).Stop()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime+answerTime)
 	defer cancel()
@@ -61,4 +64,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.C
 		return err
 	}
 	return nil
+}
+
+// ServesOnFor returns the longest time from the signal to stop until Serve begins to drain. Without a notice there is no load balancer, and so no other gateway to resume an export.
+func ServesOnFor(notice time.Duration) time.Duration {
+	if notice == 0 {
+		return 0
+	}
+	return notice + exportTime
+}
+
+func (s *Server) awaitExports(limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	_ = s.exportEnded.Until(ctx, func() bool { return s.exports.Load() == 0 }) // Those that are left get drainTime.
 }

@@ -225,7 +225,8 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err := r.checkStopped(ctx); err != nil {
 		return err
 	}
-	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
+	r.Cluster = h.Meta().Cluster
+	seed := archive.NewTail(r.Cluster, []log.Entry{last})
 	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), !r.lossless
 	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)

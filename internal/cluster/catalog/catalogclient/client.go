@@ -289,6 +289,9 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	}
 	c.leader.lastWrite.Store(new(time.Now()))
 	if r := result.Refusal; r != nil {
+		if r.NoRoom {
+			r.Code = wire.CodeNoRoom
+		}
 		return nil, &api.Error{Code: r.Code, Message: r.Message, Hint: r.Hint}
 	}
 	return result, nil
