@@ -147,17 +147,24 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 				}
 				return nil
 			}}
+			notes := func() int { return strings.Count(strings.Join(backup.Names(), " "), "_writing.") }
+			notesBefore := notes()
 			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: failing, Work: t.TempDir()})
 			repos := requireWhole(t, backup)
 			if err == nil {
 				require.Equal(t, uint64(allowed+1), repos)
 				require.Greater(t, allowed, 5)
+				require.Equal(t, notesBefore, notes(), "a run that succeeds leaves none")
 				break
 			}
 			require.ErrorIs(t, err, context.Canceled)
 		}
+		// The notes of writes that failed are kept for a week.
+		require.NoError(t, c.members[0].stop())
+		time.Sleep(7 * 24 * time.Hour)
+		_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: backup, Work: t.TempDir()})
+		require.ErrorIs(t, err, recovery.ErrUnproved)
 		marks := strings.Count(strings.Join(backup.Names(), " "), objstore.Archive+".")
-		ofFailedWrites := strings.Count(strings.Join(backup.Names(), " "), "_writing.")
-		require.Equal(t, 2, marks-ofFailedWrites, "only the last run's are left")
+		require.Equal(t, 2, marks, "only the last run's are left")
 	})
 }
