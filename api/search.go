@@ -280,7 +280,7 @@ type ExportDone struct {
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
 	Stale          Stale    `json:"stale,omitzero"`
-	// Refs names the refs that were searched, as a count ByRef does, whether or not they have a match.
+	// Refs names the refs that ref: selected, as a count ByRef does, whether or not they have a match.
 	// It comes at the end of an export that has ref: terms and lacks no shard.
 	Refs []string `json:"refs,omitempty"`
 	// MoreRefs says that too many default branches were searched for Refs to name them all.

@@ -20,7 +20,8 @@ and then a closing line with "done": true. Without that line, the export failed.
 With --csv, print a row for each matching line, by repository and path, with its link on the code host.
 The rows come once the export has ended. CSV has no closing line, so check the exit status.
 
-The exit status is 0 for a match, 1 for none, and 2 for an error or an export that lacks shards.`,
+The exit status is 0 for a match, 1 for none, and 2 for an error or an export that lacks
+shards, or a repository that is damaged or was lost meanwhile.`,
 		Example: `  spur export 'log4j path:pom.xml' > log4j.jsonl
   spur export --csv -w ioutil.ReadAll > calls.csv`,
 	}

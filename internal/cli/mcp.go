@@ -12,7 +12,7 @@ func mcpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mcp",
 		Short: "Offer search to a coding agent, as an MCP server on stdin and stdout",
-		Long: `Offer the tools search and read_file to a coding agent, over the Model Context
+		Long: `Offer a coding agent tools to search, read and follow code, over the Model Context
 Protocol on stdin and stdout. The agent reads what the token may read.
 
 A server also offers them over HTTP, at /mcp.`,

@@ -89,7 +89,8 @@ A qualified name or a message with values in it also gets the results of the que
 that finds its source, under a heading. They don't count toward the exit status.
 
 Anything left out of the answer is said on stderr. The exit status is 0 for a
-match, 1 for none, and 2 for an error or an answer that lacks shards or stopped early.`,
+match, 1 for none, and 2 for an error or an answer that lacks shards or a damaged
+repository, or stopped early.`,
 		Example: `  spur search '/func \w+Error\(/ lang:go'
   spur search -F 'if (a || b)' repo:git/git
   spur search --all -l 'log4j path:pom.xml'`,

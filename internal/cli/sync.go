@@ -67,7 +67,8 @@ A host's bare URL covers all its owners. --permissions also copies who may read 
 
 A repository that leaves its file, folder or organisation is deleted from the index,
 or emptied if it has settings to keep. One whose remote is down, or refuses the
-credentials, stays as it is. A name that came from another source is refused, unless --repo gives it.`,
+credentials, keeps its files. One that strangers can no longer fetch turns private.
+A name that came from another source is refused, unless --repo gives it.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync --github https://github.com/acme --host-token-file token
   spur sync --gitea https://git.example.com --host-token-file token --permissions
@@ -100,7 +101,7 @@ credentials, stays as it is. A name that came from another source is refused, un
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
 	// It spares the admin from opening each new repository. It is off so that nothing is published by mistake. Turn it on to mirror open source.
 	// There is no gain to measure. See journal/sync-compares.md.
-	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that exist keep their settings")
+	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that are private stay so")
 	flags.BoolVar(&s.config.PublicUnchecked, "public-unchecked", false, "update public repositories that only ssh reaches, though nothing would show if their host closed them")
 	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")

@@ -486,6 +486,8 @@ type BeginRequest struct {
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// For a later page: the View's F at the first.
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
+	// With that, it asks for BeginResponse.lost_named.
+	AsksForLost bool `protobuf:"varint,551,opt,name=asks_for_lost,json=asksForLost,proto3" json:"asks_for_lost,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
@@ -594,6 +596,13 @@ func (x *BeginRequest) GetFirstPageEpoch() uint64 {
 		return x.FirstPageEpoch
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetAsksForLost() bool {
+	if x != nil {
+		return x.AsksForLost
+	}
+	return false
 }
 
 func (x *BeginRequest) GetBeforeRefilings() bool {
@@ -715,6 +724,8 @@ type BeginResponse struct {
 	PushOwners []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	// What resolving ref: terms is charged, in microseconds of a core.
 	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
+	// The query's names selected a repository at the first page that the caller has lost since.
+	LostNamed bool `protobuf:"varint,550,opt,name=lost_named,json=lostNamed,proto3" json:"lost_named,omitempty"`
 	// The cluster's format.
 	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
@@ -892,6 +903,13 @@ func (x *BeginResponse) GetRefsUs() uint64 {
 		return x.RefsUs
 	}
 	return 0
+}
+
+func (x *BeginResponse) GetLostNamed() bool {
+	if x != nil {
+		return x.LostNamed
+	}
+	return false
 }
 
 func (x *BeginResponse) GetFormat() uint32 {
@@ -5127,7 +5145,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xb7\x04\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xdc\x04\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5139,7 +5157,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12;\n" +
 	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12)\n" +
-	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
+	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12#\n" +
+	"\rasks_for_lost\x18\xa7\x04 \x01(\bR\vasksForLost\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
 	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x1a:\n" +
@@ -5149,7 +5168,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xcb\x05\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xeb\x05\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5174,7 +5193,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\x12\x17\n" +
-	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x17\n" +
+	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x1e\n" +
+	"\n" +
+	"lost_named\x18\xa6\x04 \x01(\bR\tlostNamed\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\"W\n" +

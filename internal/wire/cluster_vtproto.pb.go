@@ -351,6 +351,18 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AsksForLost {
+		i--
+		if m.AsksForLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.FirstPageEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
 		i--
@@ -556,6 +568,18 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostNamed {
+		i--
+		if m.LostNamed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Confirms {
 		i--
@@ -5084,6 +5108,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.FirstPageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
 	}
+	if m.AsksForLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5208,6 +5235,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Confirms {
+		n += 3
+	}
+	if m.LostNamed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7856,6 +7886,26 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksForLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksForLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8743,6 +8793,26 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirms = bool(v != 0)
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostNamed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostNamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1070,6 +1070,8 @@ type Work struct {
 	RemainingUs uint64 `protobuf:"varint,3,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
 	// The part of that which may be a cost that ends, or one file that stands for many.
 	DoubtfulUs uint64 `protobuf:"varint,12,opt,name=doubtful_us,json=doubtfulUs,proto3" json:"doubtful_us,omitempty"`
+	// Tests of locations that may match, and that the caller has lost since the first page. Only an export's are counted.
+	LostLocations uint64 `protobuf:"varint,550,opt,name=lost_locations,json=lostLocations,proto3" json:"lost_locations,omitempty"`
 	// The work in the index, which lists everyone's files. It must never show to a caller, or decide a refusal.
 	IndexNs uint64 `protobuf:"varint,11,opt,name=index_ns,json=indexNs,proto3" json:"index_ns,omitempty"`
 	// The size of the shards asked. It scales the budget, and shows in no answer.
@@ -1169,6 +1171,13 @@ func (x *Work) GetRemainingUs() uint64 {
 func (x *Work) GetDoubtfulUs() uint64 {
 	if x != nil {
 		return x.DoubtfulUs
+	}
+	return 0
+}
+
+func (x *Work) GetLostLocations() uint64 {
+	if x != nil {
+		return x.LostLocations
 	}
 	return 0
 }
@@ -3142,7 +3151,7 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\x84\x03\n" +
+	".spur.FileR\x04file\"\xac\x03\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
@@ -3159,7 +3168,8 @@ const file_search_proto_rawDesc = "" +
 	" \x01(\x04R\vanswerBytes\x12!\n" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x1f\n" +
 	"\vdoubtful_us\x18\f \x01(\x04R\n" +
-	"doubtfulUs\x12\x19\n" +
+	"doubtfulUs\x12&\n" +
+	"\x0elost_locations\x18\xa6\x04 \x01(\x04R\rlostLocations\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x85\x01\n" +

@@ -1041,6 +1041,13 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostLocations != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostLocations))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DoubtfulUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtfulUs))
 		i--
@@ -3304,6 +3311,9 @@ func (m *Work) SizeVT() (n int) {
 	}
 	if m.DoubtfulUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtfulUs))
+	}
+	if m.LostLocations != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostLocations))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6906,6 +6916,25 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtfulUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostLocations", wireType)
+			}
+			m.LostLocations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostLocations |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

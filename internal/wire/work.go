@@ -8,6 +8,7 @@ func (w *Work) Add(other *Work) {
 	w.Tests += other.GetTests()
 	w.MatchSteps += other.GetMatchSteps()
 	w.DiskReads += other.GetDiskReads()
+	w.LostLocations += other.GetLostLocations()
 	w.AnswerBytes += other.GetAnswerBytes()
 	w.RemainingUs += other.GetRemainingUs()
 	w.DoubtfulUs += other.GetDoubtfulUs()

@@ -3,6 +3,7 @@
 package api_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"testing"
@@ -14,7 +15,10 @@ import (
 )
 
 func TestOrderAfterARemoval(t *testing.T) {
-	inWorlds(t, map[string]func(*world){"a right that has ended shapes only the searches that had begun": lostRightShapesNoNewQuery})
+	inWorlds(t, map[string]func(*world){
+		"a right that has ended shapes only the searches that had begun": lostRightShapesNoNewQuery,
+		"only an export that had begun is told what it has lost":         resumedExportTellsOfItsLoss,
+	})
 }
 
 func lostRightShapesNoNewQuery(w *world) {
@@ -44,4 +48,23 @@ func lostRightShapesNoNewQuery(w *world) {
 	w.patch("plans", contract.Patch{"readers": readers})
 	path, _ = ask("", after.Cursor)
 	require.Equal(w, "tests/__init__.py", path, "the right's return moves nothing between pages")
+}
+
+func resumedExportTellsOfItsLoss(w *world) {
+	w.create("plans")
+	w.push("plans", numbered(5000, "needle"))
+	ask := func(request api.ExportRequest) (closing api.ExportDone) {
+		request.Query = w.expand("org:@ needle")
+		body, err := w.user.JSON(w.Context(), http.MethodPost, "/api/v1/export", request)
+		require.NoError(w, err)
+		lines := bytes.Split(bytes.TrimSpace(body), []byte("\n"))
+		require.NoError(w, json.Unmarshal(lines[len(lines)-1], &closing))
+		return closing
+	}
+	first := ask(api.ExportRequest{TimeoutMS: 1})
+	require.NotEmpty(w, first.Cursor)
+
+	w.patch("plans", contract.Patch{"readers": []string{}})
+	require.Contains(w, ask(api.ExportRequest{Cursor: first.Cursor}).PartialReasons, api.ReasonAccessLost)
+	require.Empty(w, ask(api.ExportRequest{Snapshot: first.Snapshot}).PartialReasons)
 }

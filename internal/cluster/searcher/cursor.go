@@ -100,11 +100,13 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-func (j *job) cursor(after []byte) (string, error) {
+func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.signedPosition(after)) }
+
+func (j *job) signedPosition(after []byte) *wire.Cursor {
 	cursor := j.position(after)
 	cursor.FirstPageEpoch = cmp.Or(j.begin.View.FirstPageEpoch, cursor.Epoch)
 	cursor.FirstPageSignature = j.Signer.Sign(firstPage(j.begin.View.Query, cursor))
-	return formatCursor(cursor)
+	return cursor
 }
 
 // firstPage is the part of a search's cursor that is signed. Whoever could choose it could have a new query ranked by rights that they have lost.

@@ -282,11 +282,9 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 
 // writeFile writes a result for each part of a file. It leaves out what would take the file past the output's capacity.
 func (p *page) writeFile(file *wire.File, names map[uint32]*wire.RepoName) error {
-	parts := file.Parts()
 	full := p.size() + p.out.Capacity()
-	for i, part := range parts {
-		share := (full - p.size()) / (len(parts) - i)
-		if err := p.writeResult(part, names, p.size()+max(share, leastPartBytes)); err != nil {
+	for _, part := range file.Parts() {
+		if err := p.writeResult(part, names, max(full, p.size()+leastPartBytes)); err != nil {
 			return err
 		}
 	}

@@ -81,6 +81,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	memory := s.newDriver(ctx, 2*exportWait)
 	defer memory.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
+	begin.FirstPageEpoch, begin.AsksForLost = s.firstPageEpoch(req.Query, state.Search), true
 	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
@@ -94,6 +95,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if state.Switched > j.begin.Cluster.GetSplits().GetSwitched() {
 		return nil, errCursor("is malformed")
 	}
+	state.AccessLost = state.AccessLost || j.begin.LostNamed
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
@@ -164,7 +166,7 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	}
 	_ = e.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: e.begin.View.ContentEpoch, Linger: true}) // At worst, resuming gets 410.
 	done.Hint = "The export reached its deadline. Send the same query with this cursor, within 5 minutes, for the rest."
-	e.state.Search, e.state.Oversized = e.position(nil), uint32(e.gaps.oversized)
+	e.state.Search, e.state.Oversized = e.signedPosition(nil), uint32(e.gaps.oversized)
 	e.state.Signature = e.Signer.Sign(admission(e.begin.View.Query, e.state))
 	done.Cursor, err = formatCursor(e.state)
 	return done, err
@@ -258,6 +260,7 @@ func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
+	e.state.AccessLost = e.state.AccessLost || resp.Work.GetLostLocations() > 0
 	for _, files := range resp.Oversized {
 		e.gaps.oversized += int(files)
 	}

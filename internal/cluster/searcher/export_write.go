@@ -196,9 +196,10 @@ func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error)
 	if err != nil {
 		return nil, err
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.state.AccessLost = e.state.AccessLost || resp.Work.GetLostLocations() > 0
 	if len(resp.Files) == 0 {
-		e.mu.Lock()
-		defer e.mu.Unlock()
 		e.gaps.missing.Add(want.Shard)
 		return nil, ctx.Err()
 	}

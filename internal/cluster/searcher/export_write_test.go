@@ -42,7 +42,7 @@ func (k *keeping) Fetch(ctx context.Context, req *wire.FetchRequest, _ fanout.Pa
 
 func TestAnExportNeverChangesARequestThatItHasSent(t *testing.T) {
 	shards := &keeping{world: newWorld(1, 0)}
-	e := &export{job: &job{Searcher: New(Config{Shards: shards, Queue: admit.New()}), begin: &wire.BeginResponse{}}}
+	e := &export{state: new(wire.ExportCursor), job: &job{Searcher: New(Config{Shards: shards, Queue: admit.New()}), begin: &wire.BeginResponse{}}}
 	want := &wire.Want{}
 	_, err := e.fetch(t.Context(), want)
 	require.NoError(t, err)

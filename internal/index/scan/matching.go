@@ -53,6 +53,9 @@ func (m *matching) testAccess(at locations.Ref) locations.Verdict {
 	case m.who == reader && m.canRead(at), m.who == readerThen && m.ranksBy(at):
 		return locations.Accept
 	}
+	if m.view.Background && m.who == reader && m.isLost(at) && m.evalKnown(at, true, &m.uncharged) != query.No {
+		m.work.LostLocations++
+	}
 	return locations.Reject
 }
 

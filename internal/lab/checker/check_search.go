@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -143,7 +142,7 @@ func (w *walk) exportMayHaveLostAccess() bool {
 		return false
 	}
 	return w.MayLoseData || slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
-		return w.admits(repo) != impossible && w.canRead(w.User, repo, w.whole) == possible
+		return slices.ContainsFunc(repo.names(w.whole), w.matcher.AdmitsSomeOf) && w.canRead(w.User, repo, w.whole) == possible
 	})
 }
 
@@ -275,18 +274,22 @@ func (w *walk) results(a *contract.Page) {
 			w.broke(RuleCursor, "%s is returned twice", blob)
 		}
 		w.blobs[blob] = a.Has(contract.ReasonLocations) && file.locations() == w.maxLocations
-		for i, result := range file {
+		var looks []string
+		for _, result := range file {
 			if len(result.Locations) == 0 || file.locations() > w.maxLocations {
 				w.broke(RuleForm, "%s has %d locations, and %d in one result", blob, file.locations(), len(result.Locations))
 				continue
 			}
-			if slices.ContainsFunc(file[:i], func(earlier contract.Result) bool { return w.couldBeOne(earlier, result) }) {
-				w.broke(RuleCursor, "%s is returned twice, with the same lines", blob)
-			}
 			for _, location := range result.Locations {
 				w.location(location, blob)
 			}
-			cut = w.content(result, a) || cut
+			isCut := w.content(result, a)
+			cut = cut || isCut
+			look := fmt.Sprint(isCut, result.Lines)
+			if len(looks) > 0 && !w.maySplit(looks, look, a) {
+				w.broke(RuleCursor, "%s is returned twice, though its lines don't differ", blob)
+			}
+			looks = append(looks, look)
 		}
 	}
 	if cut != a.Has(contract.ReasonLines) && !a.Has(contract.ReasonBudget) {
@@ -294,10 +297,11 @@ func (w *walk) results(a *contract.Page) {
 	}
 }
 
-// couldBeOne reports whether two results of a blob have the same lines, and too few for either to have been cut or left uncompared.
-func (w *walk) couldBeOne(a, b contract.Result) bool {
+// maySplit reports whether a blob may have one more result. Its lines must differ from the earlier ones',
+// unless they were cut short or are more than a shard compares.
+func (w *walk) maySplit(earlier []string, look string, a *contract.Page) bool {
 	const surelyCompared = 16 << 10
-	return reflect.DeepEqual(a.Lines, b.Lines) && len(a.Lines) < w.maxLines && sizeOf(a) < surelyCompared
+	return w.matcher.LinesMayDiffer() && (!slices.Contains(earlier, look) || len(look) > surelyCompared || a.Has(contract.ReasonBudget))
 }
 
 func (w *walk) location(location contract.Location, blob string) {

@@ -96,6 +96,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Names = append(view.Names, term.id)
 	}
 	s.addSelection(resp)
+	if req.AsksForLost && req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
+		resp.LostNamed = s.hasLostNamed(v.newScope(who, content, req.FirstPageEpoch))
+	}
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
 	return resp, nil
 }
@@ -114,6 +117,19 @@ func (s *scope) addFirstPage(view *wire.View, who caller, epoch uint64) {
 	if !bytes.Equal(lists, view.Reader.Lists) {
 		view.FirstPageReader = &wire.Caller{Admin: who.admin, Lists: lists}
 	}
+}
+
+// hasLostNamed compares the scope with that of the first page. No shard can tell of such a loss, since none is asked about a lost name.
+func (s *scope) hasLostNamed(first *scope) bool {
+	first.resolve(s.query)
+	for _, named := range first.terms {
+		for _, repo := range named.repos {
+			if !s.mayRead(repo) && first.namesAllow(repo, first.ownerOf(repo)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // addSelection says what the query's names select, and which shards have that.

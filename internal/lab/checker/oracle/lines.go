@@ -39,6 +39,14 @@ func (m *Matcher) At(doc Doc) *Matcher {
 	return m.narrowed[key]
 }
 
+// LinesMayDiffer reports whether identical files can have different lines.
+func (m *Matcher) LinesMayDiffer() bool { return m.root.hasChoice() }
+
+func (c *compiled) hasChoice() bool {
+	isAnd := func(kid *compiled) bool { return kid.Op == OpAnd }
+	return c.Op == OpSymbol || c.Op == OpUses || c.Op == OpOr && slices.ContainsFunc(c.kids, isAnd) || slices.ContainsFunc(c.kids, (*compiled).hasChoice)
+}
+
 // Lines returns every line that a term under no NOT matches, whole, with its ranges in order.
 func (m *Matcher) Lines(text *Text) []contract.Line {
 	if lines, known := m.lines[text]; known {
