@@ -35,8 +35,8 @@ func alternativesHaveNames(w *world) {
 
 func wholeWordsInAnyScript(w *world) {
 	w.create("r")
-	w.push("r", files{"part.py": "print(dateigrößen, приветствие, Straße)\n", "tests/whole.py": "print(größe, привет, Stra)\n"})
-	for _, word := range []string{"größe", "привет", "ПРИВЕТ", "Stra"} {
+	w.push("r", files{"part.py": "print(dateigrößen, приветствие, Straße, cafés)\n", "tests/whole.py": "print(größe, привет, Stra, cafe\u0301)\n"})
+	for _, word := range []string{"größe", "привет", "ПРИВЕТ", "Stra", "café"} {
 		require.Equal(w, "tests/whole.py", w.search("repo:@/r " + word).Results[0].Locations[0].Path, word)
 	}
 }

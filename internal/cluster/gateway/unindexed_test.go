@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 var viewsOfMain = []string{"GET tree?", "GET tree?path=cli&", "GET file?path=main.go&", "GET outline?path=main.go&", "GET definitions?path=main.go&name=Main&"}
@@ -21,6 +24,31 @@ func TestAFirstPushOnItsWayIsNoEmptyRepository(t *testing.T) {
 	})
 	for _, view := range viewsOfMain {
 		require.Contains(t, string(c.refused(api.CodeUnavailable, root, view+"repo=o/r", "").body), "isn't indexed yet")
+	}
+}
+
+// holdingBack is a catalog that can answer as it does to a new reader, while an earlier push is on its way.
+type holdingBack struct {
+	Catalog
+	holds *atomic.Bool
+}
+
+func (h holdingBack) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	found, err := h.Catalog.GetRepo(ctx, req)
+	if err == nil && h.holds.Load() {
+		found.Repo.Indexed, found.HeldBack = nil, true
+	}
+	return found, err
+}
+
+func TestAReaderWhoIsHeldBackIsToldSo(t *testing.T) {
+	var holds atomic.Bool
+	c, _, token := startFollowing(t, func(cfg *Config) { cfg.Catalog = holdingBack{cfg.Catalog, &holds} })
+	holds.Store(true)
+	for _, view := range viewsOfMain {
+		for _, at := range []string{"", "&snapshot=" + c.snapshotFor(token)} {
+			require.Contains(t, string(c.refused(api.CodeUnavailable, token, view+"repo=o/r"+at, "").body), "for its new readers")
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -59,12 +61,12 @@ func (r Rules) namesOf(q *query.Query) []Names {
 func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 	_, isLiteral := term.Pattern.Literal()
 	if term.Kind == query.Symbol && isLiteral {
-		n.Defined = []string{spelling}
+		n.Defined = appendNew(n.Defined, spelling)
 		if term.Sign != "" {
 			n.Defined = append(n.Defined, strings.TrimPrefix(spelling, term.Sign))
 		}
 		if term.Qualified != nil {
-			n.Defined = append(n.Defined, term.Qualified.Name)
+			n.Defined = appendNew(n.Defined, term.Qualified.Name)
 			n.hasEarlier = term.Qualified.Earlier != ""
 		}
 		return
@@ -116,10 +118,12 @@ func (r Rules) spellingsOf(p *query.Pattern) []string {
 		return nil
 	}
 	literal, ok := p.Literal()
-	if ok {
+	switch {
+	case ok && r == Format5:
 		return []string{literal}
-	}
-	if r == Format5 {
+	case ok: // It matches whether its letters are composed or not.
+		return appendNew(appendNew([]string{literal}, norm.NFC.String(literal)), norm.NFD.String(literal))
+	case r == Format5:
 		return r.expand(p.AsTyped())
 	}
 	return r.expand(p.WithAlternativesApart())
