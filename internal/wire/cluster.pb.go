@@ -1401,10 +1401,12 @@ type GetRepoResponse struct {
 	RefTotals   *RefTotals `protobuf:"bytes,51,opt,name=ref_totals,json=refTotals,proto3" json:"ref_totals,omitempty"`
 	AllRefFiles uint64     `protobuf:"varint,52,opt,name=all_ref_files,json=allRefFiles,proto3" json:"all_ref_files,omitempty"`
 	// If with_refs: the rows of the repository's refs by name, with watermarks as in repo.
-	Refs          *ListReposResponse `protobuf:"bytes,53,opt,name=refs,proto3" json:"refs,omitempty"`
-	StoreMarker   *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refs        *ListReposResponse `protobuf:"bytes,53,opt,name=refs,proto3" json:"refs,omitempty"`
+	StoreMarker *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
+	// If pending_bytes is large: the part of it that isn't of the name's owner.
+	OthersPendingBytes uint64 `protobuf:"varint,560,opt,name=others_pending_bytes,json=othersPendingBytes,proto3" json:"others_pending_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetRepoResponse) Reset() {
@@ -1575,6 +1577,13 @@ func (x *GetRepoResponse) GetStoreMarker() *StoreMarker {
 		return x.StoreMarker
 	}
 	return nil
+}
+
+func (x *GetRepoResponse) GetOthersPendingBytes() uint64 {
+	if x != nil {
+		return x.OthersPendingBytes
+	}
+	return 0
 }
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
@@ -5232,7 +5241,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xda\x05\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\x8d\x06\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5258,7 +5267,8 @@ const file_cluster_proto_rawDesc = "" +
 	"ref_totals\x183 \x01(\v2\x0f.spur.RefTotalsR\trefTotals\x12\"\n" +
 	"\rall_ref_files\x184 \x01(\x04R\vallRefFiles\x12+\n" +
 	"\x04refs\x185 \x01(\v2\x17.spur.ListReposResponseR\x04refs\x124\n" +
-	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerJ\x04\bP\x10Q\"}\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x121\n" +
+	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytesJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +

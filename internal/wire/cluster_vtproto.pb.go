@@ -1262,6 +1262,13 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OthersPendingBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OthersPendingBytes))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HeldBack {
 		i--
 		if m.HeldBack {
@@ -5476,6 +5483,9 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.HeldBack {
 		n += 3
+	}
+	if m.OthersPendingBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OthersPendingBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10324,6 +10334,25 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeldBack = bool(v != 0)
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OthersPendingBytes", wireType)
+			}
+			m.OthersPendingBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OthersPendingBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,12 +175,15 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Each push kept two copies of its repository's readers](each-push-kept-its-readers-twice.md)
 - [Hidden oversized files slowed everyone's searches](hidden-oversized-files-slowed-searches.md)
+- [In an overload, searches ended with `budget`](an-overload-gave-budget.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)
 - [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
 - [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
 - [One owner could use up the room for files](one-owner-used-up-the-room-for-files.md)
+- [One owner's backlog refused another's large push](a-backlog-refused-a-light-pusher.md)
 - [One search of a large file took half a gigabyte of a shard process](one-search-took-half-a-gigabyte.md)
+- [Pushes that filled the shards' cores got searches refused](pushes-did-not-give-way-on-shards.md)
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
 - [The room for files was given away twice](the-room-for-files-was-given-twice.md)
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)

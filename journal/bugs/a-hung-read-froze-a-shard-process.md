@@ -6,6 +6,6 @@
 
 **Fix.** All reads are ordinary calls, and the other path is deleted.
 
-**Test.** None in the project yet. Showing it takes a tracer that holds a read.
+**Test.** `TestNoDiskIsReachedByARawSystemCall` keeps such calls out of the sources. Showing the freeze takes a tracer that holds a read, and with one the process now goes on answering.
 
 **Cost.** About a tenth more CPU while reads miss the cache, by [the earlier measurement](../beyond-the-engine.md).

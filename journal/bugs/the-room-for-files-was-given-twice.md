@@ -9,3 +9,5 @@
 **Test.** `TestANewLeaderCountsTheRoomOfPendingPushes`, `TestProcessesOnOneMachineShareItsRoomForFiles`, `TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush`.
 
 **Cost.** Just after an election, a push of over 3,000 files a shard may wait 3 s longer.
+
+**Still open.** A change of settings adds an event for each file until the horizon passes, and is never refused (`TestChangesOfSettingsLeaveRoomForTheFilesOfOthers`). A removal must not be refused, and the old events serve snapshots that were promised. Holding its refiling back would bound the memory, but the horizon can't pass a refiling. Nothing was built.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOneOwnerLeavesRoomForTheFilesOfOthers(t *testing.T) {
@@ -28,4 +30,16 @@ func TestOneOwnerLeavesRoomForTheFilesOfOthers(t *testing.T) {
 		})
 	}
 	harness.Eventually(t, "another owner's larger push is taken", func(context.Context) error { return push("other/r", 200) })
+}
+
+func TestChangesOfSettingsLeaveRoomForTheFilesOfOthers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "each change of a large repository's readers takes room for all of its files, with no limit")
+	w := newWorld(t, harness.Up(t, "--table-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1"))
+	w.put("r", contract.Settings{})
+	w.push("r", numbered(1000, "text"))
+	for i := range 30 {
+		w.patch("r", contract.Patch{"readers": []string{fmt.Sprint("user:u", i)}})
+	}
+	require.NoError(t, errorOf(w.admin.Push(t.Context(), contract.Push{Repo: "other/r", Commit: "c", Full: true, Files: numbered(1, "other").list()})))
 }

@@ -40,6 +40,8 @@ const (
 	FolderEntries = 5_000
 	// GrantWaitTime is how long a change that adds readers waits for earlier pushes to be searchable.
 	GrantWaitTime = 10 * time.Second
+	// LeastBacklogBytes of pushes may wait to be indexed in any cluster, before large ones are held back.
+	LeastBacklogBytes = 1 << 30
 	// RefilingTime is how long the log waits for shards to rehearse huge repositories' changes of access. A core rehearses 400,000 files a second.
 	RefilingTime = 45 * time.Second
 	// RepoPage is the most repositories on one page of the list.

@@ -47,8 +47,9 @@ type intake struct {
 	reported                time.Time
 
 	byGateways, byShards throttle
-	// pushes give way first. No search is held back for the gateways' sake until they have.
-	pushes pushCeiling
+	// pushes give way first. No search is held back until they have.
+	pushes        pushCeiling
+	pushesGiveWay bool
 }
 
 func newIntake() intake {
@@ -99,14 +100,21 @@ func (in *intake) limit() float64 { return min(in.byGateways.limit(), in.byShard
 // observe looks at the waits as a search arrives.
 func (in *intake) observe(now time.Time) {
 	if step, hasEnded := in.byGateways.observe(in.delay(), now); hasEnded {
-		pushesGiveWay := in.pushes.endStep(step.delay, step.lasted, in.byGateways.limit() < step.asked, now)
-		if !pushesGiveWay || in.byGateways.turns != nil {
-			in.byGateways.adjust(step, now)
-		}
+		// Pushes take the shards' cores too, and give way at the same part of what is tolerated there.
+		atShards := time.Duration(float64(in.byShards.lastDelay) * float64(toleratedDelay) / float64(toleratedWait))
+		in.pushesGiveWay = in.pushes.endStep(max(step.delay, atShards), step.lasted, in.limit() < step.asked, now)
+		in.byGateways.adjustUnless(in.pushesGiveWay, step, now)
 	}
 	if step, hasEnded := in.byShards.observe(in.shardsWait(now), now); hasEnded {
-		in.byShards.adjust(step, now)
+		in.byShards.adjustUnless(in.pushesGiveWay, step, now)
 	}
+}
+
+// IsShedding reports whether the shards are so far past their capacity that new searches are being held back.
+func (q *Queue) IsShedding() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.intake.byShards.turns != nil && q.intake.shardsWait(time.Now()) > toleratedWait
 }
 
 // shed refuses the searches that have waited longest for a turn, if too many wait. Their clients can then soon try again, or elsewhere.

@@ -13,6 +13,8 @@ const (
 	throttleStep = 100 * time.Millisecond
 	// It begins at firstCeiling times the rate of the step that was overloaded, so that one stall refuses nobody.
 	firstCeiling = 1.5
+	// A surge has over surgeFactor times the rate of about the last calmSteps, and of what the cores can do.
+	surgeFactor, calmSteps = 2.0, 20
 	// These bound its change in one step.
 	steepestFall, rise = 0.85, 1.03
 	// fewestDelays keeps one stall, or a few searches on a busy machine, from counting as an overload.
@@ -40,6 +42,8 @@ type throttle struct {
 	// longSince is when the steps began to have long delays. It is zero if the last one didn't.
 	longSince time.Time
 	lastDelay time.Duration
+	// calmRate is the mean rate of the steps that had no long delay.
+	calmRate float64
 
 	// These are for the step that began at since.
 	since  time.Time
@@ -100,9 +104,33 @@ func (t *throttle) follow(delay time.Duration, now time.Time) {
 	t.turns.SetBurstAt(now, fewestDelays+int(perSecond*toleratedDelay.Seconds()))
 }
 
+// excessOfSurge returns the part of a step's searches that was too many, or 0 unless it was a surge.
+// After a stall the delay is at once at its longest. In a surge it grows by that part of the time, so nothing needs to be waited out.
+func (t *throttle) excessOfSurge(step measure) float64 {
+	const most = 0.8
+	excess := float64(step.delay-t.lastDelay) / float64(step.lasted)
+	if t.lastDelay <= t.tolerated || step.used <= surgeFactor*t.calmRate || excess <= 1/surgeFactor {
+		return 0
+	}
+	return min(excess, most)
+}
+
+// adjustUnless is adjust, but sets no first ceiling while something else gives way.
+func (t *throttle) adjustUnless(othersGiveWay bool, step measure, now time.Time) {
+	if othersGiveWay && t.turns == nil {
+		t.lastDelay = step.delay
+		return
+	}
+	t.adjust(step, now)
+}
+
 // adjust sets, moves or lifts the ceiling.
 func (t *throttle) adjust(step measure, now time.Time) {
 	isLong, isDraining := step.delay > t.tolerated, step.delay < t.lastDelay*9/10
+	tooMany := t.excessOfSurge(step)
+	if !isLong {
+		t.calmRate += (step.used - t.calmRate) / calmSteps
+	}
 	t.lastDelay = step.delay
 	switch {
 	case !isLong:
@@ -111,8 +139,8 @@ func (t *throttle) adjust(step measure, now time.Time) {
 		t.longSince = now
 	}
 	switch {
-	case t.turns == nil && isLong && now.Sub(t.longSince) >= t.lasting && step.used > t.leastRate:
-		t.ceiling = firstCeiling * step.used
+	case t.turns == nil && isLong && (tooMany > 0 || now.Sub(t.longSince) >= t.lasting) && step.used > t.leastRate:
+		t.ceiling = firstCeiling * (1 - tooMany) * step.used
 		t.turns = rate.NewLimiter(rate.Limit(t.ceiling), fewestDelays)
 		t.follow(step.delay, now)
 	case t.turns == nil:

@@ -39,7 +39,7 @@ const (
 
 	// Shards index at least 10 MB/s a core, so this backlog is soon gone.
 	backlogPerShard = 16 << 20
-	minBacklog      = 1 << 30
+	minBacklog      = limits.LeastBacklogBytes
 	backlogPoll     = 500 * time.Millisecond
 )
 
@@ -122,8 +122,14 @@ func (p *push) admitLarge(ctx context.Context) (*chunk, error) {
 	return p.nextChunk(ctx, func() error { return nil })
 }
 
+// backlogged gives an owner with little pending twice the room, so that another's import keeps none of its pushes out.
 func backlogged(state *wire.GetRepoResponse) bool {
-	return state.PendingBytes > max(minBacklog, uint64(state.Cluster.Serving().Len())*backlogPerShard)
+	const littleShare = 16
+	bound := max(minBacklog, uint64(state.Cluster.Serving().Len())*backlogPerShard)
+	if state.PendingBytes-state.OthersPendingBytes < bound/littleShare {
+		bound *= 2
+	}
+	return state.PendingBytes > bound
 }
 
 // openLines reads the body from its start, and passes over the header.

@@ -34,7 +34,8 @@ const testShards = 16
 // operation is exact and every added blob has content.
 type cluster struct {
 	// blobSize is what lookups say of every blob.
-	blobSize uint32
+	blobSize           uint32
+	othersPendingBytes uint64
 
 	*Ingester
 	*memstore.Store
@@ -96,6 +97,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
+	now.OthersPendingBytes = c.othersPendingBytes
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}

@@ -143,6 +143,14 @@ func TestBacklogHoldsBackOnlyLargePushes(t *testing.T) {
 	})
 }
 
+func TestAnotherOwnersBacklogRefusesNoLargePush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.pendingBytes, c.othersPendingBytes = minBacklog+1, minBacklog+1
+		c.must(full("c1"), bulk("v", 300, 8000)...)
+	})
+}
+
 func TestPushesBeginAtTheCatalogsRateAndNeverStop(t *testing.T) {
 	for said, want := range map[float32]float64{100: 100, 0: leastRate} {
 		synctest.Test(t, func(t *testing.T) {

@@ -157,5 +157,9 @@ func (p *page) gather() error {
 			return p.refuseIfHopeless(err)
 		}
 	}
-	return p.refuseIfHopeless(p.findHits())
+	err := p.refuseIfHopeless(p.findHits())
+	if err == nil && p.gaps.outOfBudget && len(p.hits) == 0 && p.Queue.IsShedding() {
+		return admit.ErrOverloaded // It is the cluster that had no time, so the caller should try again and not narrow the query.
+	}
+	return err
 }

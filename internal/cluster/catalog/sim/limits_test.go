@@ -37,6 +37,19 @@ func TestFirstPlacementLargerThanAnEntryAppearsWholeDespiteRestarts(t *testing.T
 	require.Len(t, used, nodes)
 }
 
+func TestALargeBacklogIsToldApartByOwner(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.nodes[0].stuck = func(*wire.Push) bool { return true }
+	for i := range 3 {
+		cmd := w.prepare(fmt.Sprint("o/r", i), files{"x": i})
+		cmd.GetAccept().Bytes = 1 << 30
+		require.Empty(t, w.run(cmd))
+	}
+	w.settle(4)
+	require.Zero(t, w.repo("o/any").OthersPendingBytes)
+	require.EqualValues(t, 2<<30, w.repo("other/any").OthersPendingBytes)
+}
+
 func TestPendingBytesLeaveOutTheLargestPush(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	stuck := map[uint64]bool{}

@@ -150,6 +150,18 @@ func (s *State) loadPushes(r *rows) {
 // Pending returns each repository's pending pushes, oldest first, in no order of repositories.
 func (v *View) Pending() map[uint32][]*Pending { return v.backlog.byRepo }
 
+func (v *View) pendingBytesOf(owner uint32) (bytes uint64) {
+	for repo, queue := range v.backlog.byRepo {
+		if v.table.Owner(v.table.Word(repo, now)) != owner {
+			continue
+		}
+		for _, push := range queue {
+			bytes += push.Push.Bytes
+		}
+	}
+	return bytes
+}
+
 func pushKey(seq uint64) key { return in(tablePush).epoch(seq) }
 
 // accept is the point at which a push is durable: its objects were stored first,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,6 +29,9 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		return nil, err
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
+	if resp.PendingBytes > limits.LeastBacklogBytes {
+		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.pendingBytesOf(v.IDOfOwnerOf(req.Name)))
+	}
 	resp.Hash, resp.HeadHash = v.Hash(epoch), shortHash(v.meta)
 	resp.PushRate, resp.FloodRate, resp.StoreMarker = float32(v.pushRates.usual), float32(v.pushRates.inFlood), v.meta.StoreMarker
 	s := v.newScope(who, epoch, v.meta.Epoch)

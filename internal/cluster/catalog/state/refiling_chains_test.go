@@ -8,6 +8,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
@@ -48,4 +49,15 @@ func TestEachRefilingHasItsOwnClock(t *testing.T) {
 	h.write(&wire.Batch{ElapsedUs: uint64((limits.RefilingTime - time.Second).Microseconds())}, setReaders("o/r"))
 	h.write(&wire.Batch{ElapsedUs: uint64(time.Second.Microseconds())})
 	require.Equal(t, []uint32{h.repo("o/r").Id}, h.refilingRepos())
+}
+
+func TestAHugeRepositoryThatTurnsPrivateRanksSoOnceThatIsAnswered(t *testing.T) {
+	knownbug.Expect(t, "a huge repository that turns private keeps its public rank until it is refiled")
+	h := withFiles(t, HugeFiles)
+	h.write(&wire.Batch{}, setPublic("o/r"))
+	h.refile()
+	removal := setPrivate("user:ann")
+	h.write(&wire.Batch{}, removal)
+	ranksAsBefore := len(h.begin("ann", "needle", 0).View.Filed) > 0
+	require.False(t, h.isAnswered(removal) && ranksAsBefore)
 }
